@@ -146,7 +146,7 @@ class Member:
                 )
                 return len(job.job.batches) * self.batch_seconds * (1 + job.twice), result
             case jobs.PrepareStep():
-                return 0.05, None
+                return 0.05, derive("state", job.work.number)
             case jobs.OpenInput():
                 return 0.001, job.blob.digest == derive("input", job.root, job.column)
             case jobs.ComputeSlice():

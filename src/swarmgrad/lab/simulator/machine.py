@@ -70,12 +70,11 @@ class Machine:
             case core_jobs.Apply():
                 return self._apply(job.work)
             case training.PrepareStep():
-                if self.model and self.model.step + 1 == job.work.number:
-                    self._hashes = {
-                        self.model.step: self.model.state_hash,
-                        job.work.number: _after(self.model, job.work),
-                    }
-                return None
+                if not self.model or self.model.step + 1 != job.work.number:
+                    return None
+                after = _after(self.model, job.work)
+                self._hashes = {self.model.step: self.model.state_hash, job.work.number: after}
+                return after
             case training.ComputeUpdate():
                 if (state_hash := self._hashes.get(job.job.step)) is None:
                     return None

@@ -13,8 +13,17 @@ from swarmgrad.protocol.types.run import PeerId
 def fix_plan_if_complete(draft: Draft) -> None:
     """This follows each tally, so that one block can hold both the last tallies and the step."""
     attempt = draft.state.training.current
-    if attempt and attempt.phase == "jobs" and all(work.certified for work in attempt.works):
+    if attempt and attempt.phase == "jobs" and all(map(_is_settled, attempt.works)):
+        _give_misses(draft.state, attempt)
         _fix_plan(draft, attempt)
+
+
+def _is_settled(work: Work) -> bool:
+    """Once its whole crew has signed roots, no honest member has anything to add."""
+    signed = frozenset[PeerId]().union(
+        *(claim.signers for claim in work.claims if claim.result.kind == "root")
+    )
+    return work.certified is not None or signed.issuperset(work.crew)
 
 
 def _fix_plan(draft: Draft, attempt: Try) -> None:

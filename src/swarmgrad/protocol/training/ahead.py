@@ -4,11 +4,12 @@ A member that holds a fixed plan's whole aggregate knows the next parameters, an
 signs the result only if the ledger then commits that very step and deals it that very job.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.rules import course, dealing, queue, steps, workers
 from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.rules.view import View
@@ -23,66 +24,83 @@ LONGEST_JOB_SECONDS = 10.0
 """The step is applied only after the job, and a longer job would gain little from one block's time."""
 
 
+@dataclass
+class Guess:
+    scope: Scope
+    step: StepRecord
+    state_hash: bytes | None = None
+    """Of the parameters after that step."""
+    job: ComputeUpdate | None = None
+    began: float = 0
+    computed: Computed | None = None
+    seconds: float = 0
+    then: Callable[[Outcome], None] | None = None
+    """Whoever waits for the job, if it was still under way when it was dealt."""
+
+
 class Ahead:
     def __init__(self, ctx: Core) -> None:
-        self._ctx, self._scope = ctx, ctx.forever.child()
+        self._ctx = ctx
         self.guesses_jobs = True
-        self._step: StepRecord | None = None
-        self._job: ComputeUpdate | None = None
-        self._computed: Computed | None = None
-        self.seconds = 0.0
-        """What the guessed job has taken. It is 0 unless that job has been computed and is still of use."""
+        self._guess: Guess | None = None
 
     def begin(self, stage: "Stage", plan: Plan, slices: Sequence[Blob]) -> None:
         """Call this once my model is at the step before the plan's."""
-        ctx, view, draft = self._ctx, stage.view, stage.view.draft()
-        self._forget()
-        roots = tuple(blob.digest for blob in slices)
-        self._step = StepRecord(view.step + 1, roots, len(plan.batches), plan.divisor, steps.progress(draft))
+        ctx, draft, roots = self._ctx, stage.view.draft(), tuple(blob.digest for blob in slices)
+        step = StepRecord(stage.view.step + 1, roots, len(plan.batches), plan.divisor, steps.progress(draft))
         queue.count(draft.state.training, plan.batches)
         work = next((work for work in dealing.foresee(draft, 1) if ctx.me in work.crew), None)
+        self._forget()
+        guess = self._guess = Guess(ctx.forever.child(), step)
 
-        def prepared(_: None) -> None:
-            if work and self._is_worth_guessing(stage, plan, work):
-                stage.host.loader.gather(work, self._scope, lambda: self._compute(stage, work))
+        def prepared(state_hash: bytes | None) -> None:
+            guess.state_hash = state_hash
+            if state_hash and work and self._is_worth_guessing(stage, plan, work):
+                stage.host.loader.gather(work, guess.scope, lambda: self._compute(stage, work, guess))
 
-        self._scope.run(PrepareStep(self._step, slices), prepared)
+        guess.scope.run(PrepareStep(step, slices), prepared)
 
     def _is_worth_guessing(self, stage: "Stage", plan: Plan, work: Work) -> bool:
         """A job that has failed changes the crews and returns its batches."""
         view, is_full = stage.view, len(plan.updates) == len(stage.attempt.works)
         is_last = view.step + 1 == view.run.last_step(self._ctx.options.stop_at)
         is_short = len(work.job.batches) * stage.timing.batch_ms < 1000 * LONGEST_JOB_SECONDS
-        is_steady = not (view.state.amendments.pending or workers.computes_twice(view.state, self._ctx.me))
+        is_steady = not (view.state.amendments.pending or stage.computes_twice)
         return self.guesses_jobs and is_full and is_short and is_steady and not is_last
 
-    def _compute(self, stage: "Stage", work: Work) -> None:
-        scope, began = self._scope, self._ctx.now
-
+    def _compute(self, stage: "Stage", work: Work, guess: Guess) -> None:
         def computed(outcome: Outcome) -> None:
-            if isinstance(outcome, Computed):
-                self._computed, self.seconds = outcome, self._ctx.now - began
+            if guess.then:
+                guess.then(outcome)
+            elif isinstance(outcome, Computed):
+                guess.computed, guess.seconds = outcome, self._ctx.now - guess.began
+            else:
+                self._forget()
 
         if stage.scope.open:
-            self._job = ComputeUpdate(work.job, work.name, stage.attempt.columns, False, lambda: scope.open)
-            scope.run(self._job, computed)
+            job = ComputeUpdate(work.job, work.name, stage.attempt.columns, False, lambda: guess.scope.open)
+            guess.job, guess.began = job, self._ctx.now
+            guess.scope.run(job, computed)
 
     def on_try_ended(self, view: View) -> None:
         """The work goes on only if the ledger has gone as I guessed."""
-        ctx, training, job = self._ctx, view.state.training, self._job
-        is_right = training.last_step == self._step and not workers.computes_twice(view.state, ctx.me)
+        ctx, training, guess = self._ctx, view.state.training, self._guess
         attempt = None if course.is_stopped(view.run, view.step, ctx.options.stop_at) else training.current
-        mine = [work.name for work in attempt.works if ctx.me in work.crew] if attempt else []
-        if not (is_right and job and attempt and (mine, attempt.columns) == ([job.name], job.columns)):
-            self._forget()
-
-    def take(self) -> tuple[Computed, float] | None:
-        """The result of my job in the present try and its seconds, if I have it already."""
-        found = (self._computed, self.seconds) if self._computed else None
+        if guess and guess.job and not guess.then and attempt and training.last_step == guess.step:
+            mine = [(work.name, attempt.columns) for work in attempt.works if ctx.me in work.crew]
+            if mine == [(guess.job.name, guess.job.columns)] and not workers.computes_twice(
+                view.state, ctx.me
+            ):
+                return
         self._forget()
-        return found
+
+    def take(self, state_hash: bytes) -> Guess | None:
+        """My job in the present try, if I have begun it from parameters with this hash."""
+        if self._guess and self._guess.state_hash != state_hash:
+            self._forget()
+        return self._guess
 
     def _forget(self) -> None:
-        self._scope.close()
-        self._scope, self.seconds = self._ctx.forever.child(), 0
-        self._step = self._job = self._computed = None
+        if self._guess:
+            self._guess.scope.close()
+        self._guess = None

@@ -48,10 +48,11 @@ class Attempt:
         stage = self.stage
         if self._model is None:
             # A job that I began ahead of time has held up my model.
-            lateness = max(0, stage.ctx.now - stage.marks["opened"] - stage.ahead.seconds)
+            guess = stage.ahead.take(model.state_hash)
+            lateness = max(0, stage.ctx.now - stage.marks["opened"] - (guess.seconds if guess else 0))
             stage.timing.record_lateness(lateness, stage.attempt)
             if computes and self._job and self._phase == "jobs":
-                self._job.start()
+                self._job.start(guess)
         stage.mark("model")
         self._model = model
         if computes:

@@ -3,6 +3,7 @@
 from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.rules import tallies
 from swarmgrad.protocol.rules.state import Work
+from swarmgrad.protocol.training.ahead import Guess
 from swarmgrad.protocol.training.exchange import Exchange
 from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate, Outcome, TaskFailed, Unable, Unsteady
 from swarmgrad.protocol.training.shares import ShareCollector
@@ -22,6 +23,7 @@ class CrewJob:
         """When my model was ready. It is None again once I have recorded how long that took."""
         self._is_overdue = False
         self._mine: UpdateShare | None = None
+        self._roots: dict[PeerId, bytes] = {}
         self._certificate: Tally | None = None
         """It is set once it is my turn to send my crew's certificate to the leader."""
         self._awaited = {"model", "batches"}
@@ -32,20 +34,23 @@ class CrewJob:
     def _work(self) -> Work:
         return self._stage.attempt.works[self._place]
 
-    def start(self) -> None:
-        """Call this once my model is at the try's step."""
-        self._began = self._stage.ctx.now
-        self._has("model")
+    def start(self, guess: Guess | None) -> None:
+        """Call this once my model is at the try's step. A `guess` is this job, begun ahead of time."""
+        now = self._stage.ctx.now
+        if guess is None or self._stage.ctx.membership.shuns(self._work.job.edition):
+            self._began = now
+            self._has("model")
+        elif guess.computed:
+            self._began = now - guess.seconds
+            self._computed(guess.computed)
+        else:
+            self._began, guess.then = guess.began, self._computed
 
     def _has(self, what: str) -> None:
         stage, work = self._stage, self._work
         stage.mark(what)
         self._awaited.remove(what)
         if self._awaited or stage.ctx.membership.shuns(work.job.edition):
-            return
-        if found := stage.ahead.take():
-            self._began = stage.ctx.now - found[1]
-            self._computed(found[0])
             return
         job = ComputeUpdate(work.job, work.name, stage.attempt.columns, stage.computes_twice, self._is_wanted)
         stage.scope.run(job, self._computed)
@@ -101,12 +106,23 @@ class CrewJob:
 
     def on_share(self, sender: PeerId, share: UpdateShare) -> None:
         stage, crew = self._stage, self._work.crew
-        if sender in crew and (certificate := self.shares.add(sender, share.result, share.signature)):
+        if sender not in crew:
+            return
+        if certificate := self.shares.add(sender, share.result, share.signature):
             # Mates take turns, so that the leader usually hears from only one of each crew.
             turn = (crew.index(stage.ctx.me) - stage.number) % len(crew)
             stage.scope.after(turn * 2 * stage.timing.round_trip, lambda: self._take_turn(certificate))
             if share.result.kind == "root":
                 self._exchange.on_certified(self._place, share.result.value, certificate.signed)
+        if share.result.kind == "root":
+            self._roots[sender] = share.result.value
+            if self._is_split:
+                stage.host.changed()
+
+    @property
+    def _is_split(self) -> bool:
+        """All of us have signed, but not one root. The ledger need not wait for the deadline to hear that."""
+        return len(self._roots) == len(self._work.crew) and len(set(self._roots.values())) > 1
 
     def _take_turn(self, certificate: Tally) -> None:
         self._certificate = certificate
@@ -126,7 +142,7 @@ class CrewJob:
         work, mine, me = self._work, self._mine, self._stage.ctx.me
         if (
             not mine
-            or not (self._is_overdue or work.certified)
+            or not (self._is_overdue or self._is_split or work.certified)
             or me in tallies.signers_of(work, mine.result)
         ):
             return []
@@ -138,7 +154,10 @@ class CrewJob:
     def _rival_shares(self) -> list[Tally]:
         """A liar may show its root only to its mates. The ledger holds a trial only if it has both roots."""
         work, mine = self._work, self._mine
-        if not (mine and mine.result.kind == "root" and self._is_overdue) or work.certified:
+        if (
+            not (mine and mine.result.kind == "root" and (self._is_overdue or self._is_split))
+            or work.certified
+        ):
             return []
         known = tallies.has_signed(work)
         rivals = self.shares.other_roots(mine.result.value)

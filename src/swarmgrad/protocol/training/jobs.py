@@ -55,8 +55,11 @@ class ComputeUpdate(Job[Outcome]):
 
 
 @dataclass(frozen=True)
-class PrepareStep(Job[None]):
-    """Compute the parameters after a step that may be committed soon, and leave the model as it is."""
+class PrepareStep(Job[bytes | None]):
+    """Compute the parameters after a step that may be committed soon, and leave the model as it is.
+
+    Returns their state hash, or None if the model is not at the step before.
+    """
 
     queue = Queue.MODEL
     work: StepRecord
