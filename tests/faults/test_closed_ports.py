@@ -7,16 +7,13 @@ import pytest
 from swarmgrad.lab.simulator import Profile
 from swarmgrad.lab.watched import WatchedSwarm
 
-from .limits import missed
-
 
 def address_of(swarm, host):
     members = swarm.view.membership.members
     return next((member.address for member in members if member.key == host.identity.key), None)
 
 
-@pytest.mark.parametrize("seconds", [6, missed(5)])
-def test_a_closed_port_never_enters_the_ledger_and_costs_no_steps(seconds):
+def test_a_closed_port_never_enters_the_ledger_and_costs_no_steps():
     swarm = WatchedSwarm(1)
     closed = [swarm.join(Profile(closed=True)) for _ in range(2)]
     hosts = closed + [swarm.join(Profile(dialable=False)) for _ in range(3)]
@@ -26,7 +23,7 @@ def test_a_closed_port_never_enters_the_ledger_and_costs_no_steps(seconds):
         return all(swarm.noted("closed", host) for host in closed)
 
     assert swarm.run_until(told, 15)
-    assert swarm.advance(20, hosts) < seconds and all(map(swarm.contributed, hosts))
+    assert swarm.advance(20, hosts) < 5 and all(map(swarm.contributed, hosts))
 
 
 def test_an_open_port_counts_from_the_start():

@@ -5,7 +5,6 @@ import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.engine import Engine
-from swarmgrad.protocol.training.jobs import ComputeUpdate
 
 
 def test_promise_1_a_corrupted_model_is_found_and_replaced():
@@ -83,21 +82,27 @@ def test_the_voter_that_completes_a_quorum_takes_a_tick_that_is_long_overdue(see
     assert swarm.checker.blocks[-1].round <= next(r for r in range(3, 20) if view.leader(r) not in (1, 2, 3))
 
 
-def test_nothing_is_computed_for_a_try_whose_block_is_not_committed():
-    """Otherwise the honest could be made to sign for jobs of a block that then loses its round."""
-    swarm = WatchedSwarm(7, hostile=[3], attack="two-blocks")
+def test_nothing_is_signed_for_a_try_whose_block_is_not_committed(monkeypatch):
+    """A job may be computed ahead of time, but never signed for a block that then loses its round."""
+    swarm, sign = WatchedSwarm(7, hostile=[3], attack="two-blocks"), ShareCollector.sign
 
-    def check(host, effect):
-        job = getattr(effect, "job", None)
-        if isinstance(job, ComputeUpdate) and host is not swarm.hosts[3]:
-            jobs.append(job.name)
-            assert job.name in dealt
+    def check(shares, result):
+        note_dealt()
+        if shares._ctx.me != 3:
+            attempt = shares._attempt
+            assert attempt.number in dealt
+            if not any(shares.job == work.name for work in attempt.works):
+                return sign(shares, result)  # It is a slice.
+            jobs.append(shares.job)
+            assert shares.job in dealt[attempt.number]
+        return sign(shares, result)
 
     def note_dealt(*_):
-        attempt = swarm.view.state.training.current
-        dealt.update(work.name for work in (attempt.works if attempt else ()))
+        if attempt := swarm.view.state.training.current:
+            dealt[attempt.number] = {work.name for work in attempt.works}
 
-    jobs, dealt = [], set()
-    swarm.observers += note_dealt, check
+    jobs, dealt = [], {}
+    swarm.observers.append(note_dealt)
+    monkeypatch.setattr(ShareCollector, "sign", check)
     swarm.advance(12)
     assert len(jobs) >= 12 * 5

@@ -163,6 +163,7 @@ class Bench:
     def close(self, phase="jobs"):
         """Let the deadline pass, and make blocks until that phase has closed."""
         subject = self.current.number, phase
-        self.commit(self.time_up(phase))
+        if self.current.phase == phase:
+            self.commit(self.time_up(phase))
         while self.current and (self.current.number, self.current.phase) == subject:
             self.commit()

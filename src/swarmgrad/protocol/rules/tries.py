@@ -13,7 +13,10 @@ from swarmgrad.protocol.types.run import PeerId
 def fix_plan_if_complete(draft: Draft) -> None:
     """This follows each tally, so that one block can hold both the last tallies and the step."""
     attempt = draft.state.training.current
-    if attempt and attempt.phase == "jobs" and all(map(_is_settled, attempt.works)):
+    if not (attempt and attempt.phase == "jobs" and all(map(_is_settled, attempt.works))):
+        return
+    # A try that is about to fail waits for its deadline, or a task that is not exact would spin the ledger.
+    if all(work.certified for work in attempt.works) or any(map(_counts, attempt.works)):
         _give_misses(draft.state, attempt)
         _fix_plan(draft, attempt)
 
@@ -26,11 +29,13 @@ def _is_settled(work: Work) -> bool:
     return work.certified is not None or signed.issuperset(work.crew)
 
 
+def _counts(work: Work) -> bool:
+    return work.certified is not None and work.certified.kind == "root" and not work.is_trial
+
+
 def _fix_plan(draft: Draft, attempt: Try) -> None:
     updates = tuple(
-        Update(work.job, work.certified.value)
-        for work in attempt.works
-        if work.certified and work.certified.kind == "root" and not work.is_trial
+        Update(work.job, work.certified.value) for work in attempt.works if work.certified and _counts(work)
     )
     attempt.plan = Plan(updates, attempt.columns, draft.rules.workload.step_batches)
     attempt.phase, attempt.closing = "exchange" if updates else "failed", None
