@@ -5,6 +5,7 @@ import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute.engine import Engine
+from swarmgrad.protocol.training.shares import ShareCollector
 
 
 def test_promise_1_a_corrupted_model_is_found_and_replaced():

@@ -20,8 +20,8 @@ from swarmgrad.protocol.types.jobs import Plan
 if TYPE_CHECKING:
     from swarmgrad.protocol.training.stage import Stage
 
-LONGEST_JOB_SECONDS = 10.0
-"""The step is applied only after the job, and a longer job would gain little from one block's time."""
+LONGEST_JOB_BLOCKS = 10
+"""The step is applied only after the job, and a longer job would gain little from the time of one block."""
 
 
 @dataclass
@@ -34,6 +34,7 @@ class Guess:
     began: float = 0
     computed: Computed | None = None
     seconds: float = 0
+    is_dealt: bool = False
     then: Callable[[Outcome], None] | None = None
     """Whoever waits for the job, if it was still under way when it was dealt."""
 
@@ -64,7 +65,8 @@ class Ahead:
         """A job that has failed changes the crews and returns its batches."""
         view, is_full = stage.view, len(plan.updates) == len(stage.attempt.works)
         is_last = view.step + 1 == view.run.last_step(self._ctx.options.stop_at)
-        is_short = len(work.job.batches) * stage.timing.batch_ms < 1000 * LONGEST_JOB_SECONDS
+        seconds = len(work.job.batches) * stage.timing.batch_ms / 1000
+        is_short = seconds < LONGEST_JOB_BLOCKS * stage.timing.pace.typical("votes", 0)
         is_steady = not (view.state.amendments.pending or stage.computes_twice)
         return self.guesses_jobs and is_full and is_short and is_steady and not is_last
 
@@ -86,11 +88,12 @@ class Ahead:
         """The work goes on only if the ledger has gone as I guessed."""
         ctx, training, guess = self._ctx, view.state.training, self._guess
         attempt = None if course.is_stopped(view.run, view.step, ctx.options.stop_at) else training.current
-        if guess and guess.job and not guess.then and attempt and training.last_step == guess.step:
+        if guess and guess.job and not guess.is_dealt and attempt and training.last_step == guess.step:
             mine = [(work.name, attempt.columns) for work in attempt.works if ctx.me in work.crew]
             if mine == [(guess.job.name, guess.job.columns)] and not workers.computes_twice(
                 view.state, ctx.me
             ):
+                guess.is_dealt = True
                 return
         self._forget()
 

@@ -77,6 +77,8 @@ class Attempt:
             self._job.on_plan()
         elif has_stepped:
             stage.timing.pace.record("exchange", stage.ctx.now - self._phase_began)
+            if "whole" in stage.marks:
+                stage.timing.pace.record("votes", stage.ctx.now - stage.marks["whole"])
 
     def on_message(self, sender: PeerId, message: wire.Message, blob: Blob | None) -> None:
         exchange = self._exchange
