@@ -175,13 +175,15 @@ def test_old_voters_do_not_resume_behind_an_heir_that_went_on_and_then_lost_its_
 
 
 def with_an_heir_that_lost_its_block(peers):
-    swarm = WatchedSwarm(peers)
+    """The gradient is long enough for all the notices to enter one block, so that there is one handover."""
+    swarm = WatchedSwarm(peers, gradient=1)
     swarm.advance(2, swarm.hosts)
     *leavers, heir = swarm.hosts
 
     def lose_the_block(host, effect):
         job = getattr(effect, "job", None)
         if host is heir and isinstance(job, SaveCommits) and job.view.voters == {heir.number}:
+            assert heir.store.full or heir.life > 1 or len(job.view.state.last_voters) == peers
             heir.store.full = heir.life == 1
 
     swarm.observers.append(lose_the_block)

@@ -174,6 +174,12 @@ class SaveBlobs(Job[None]):
     blobs: list[Blob]
 
 
+class SaveMissedStep(SaveBlobs):
+    """Many may be queued, and my votes must not wait for them."""
+
+    deferrable = True
+
+
 @dataclass(frozen=True)
 class ReadBlobs(Job[list[Blob | None]]):
     queue = Queue.SERVE

@@ -6,7 +6,7 @@ from functools import partial
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core, Scope
-from swarmgrad.protocol.core_jobs import ReadBlobs, SaveBlobs
+from swarmgrad.protocol.core_jobs import ReadBlobs, SaveMissedStep
 from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.types.blocks import StepRecord
 from swarmgrad.protocol.types.run import PeerId
@@ -54,7 +54,7 @@ class AggregateStore:
             if step >= ctx.view.step:
                 ctx.blobs.hold(blob, ctx.view.height + 1)
             if len(deposit.blobs) == len(columns):
-                deposit.scope.run(SaveBlobs("aggregate", step, list(deposit.blobs.values())), finish)
+                deposit.scope.run(SaveMissedStep("aggregate", step, list(deposit.blobs.values())), finish)
 
         def fetch(stored: Sequence[Blob | None]) -> None:
             size = ctx.view.codec(len(work.digests)).size("slice")
