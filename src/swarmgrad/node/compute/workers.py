@@ -3,6 +3,7 @@
 import asyncio
 import os
 import queue
+import sys
 import threading
 import time
 from collections import deque
@@ -18,6 +19,7 @@ from swarmgrad.protocol.effects import Perform
 
 RETRY_SECONDS = 1.0
 POLL_SECONDS = 0.05
+TRAINING_NICENESS = 10
 
 
 class _Backlog:
@@ -87,6 +89,10 @@ class Workers:
         backlog.put_back(passed)
 
     def _work(self, name: Queue) -> None:
+        if name is Queue.MODEL and sys.platform == "linux":
+            # There each thread has its own priority. Votes must not wait while training fills the cores.
+            with suppress(OSError):
+                os.nice(TRAINING_NICENESS)
         while not self._stopped:
             self._finish(self._queues[name].take())
 
