@@ -5,6 +5,8 @@ import numpy as np
 import pytest
 
 from swarmgrad.crypto.hashing import digest
+from swarmgrad.protocol.types.run import FULL_EFFORT
+from swarmgrad.tasks.base import Task
 from swarmgrad.tasks.registry import default_optimizer
 
 
@@ -42,6 +44,12 @@ def test_noise_is_unbiased_uncorrelated_uneven_and_busy(founder):
 def test_a_quarter_of_a_batch_is_twice_as_noisy(founder):
     task = founder.task("synthetic", floats=50)
     np.testing.assert_allclose(gradients(task, 2, 0.25), 2 * gradients(task, 2))
+
+
+def test_its_own_mean_has_the_bytes_of_any_other_task(founder):
+    task = founder.load(founder.prepare("synthetic", floats=70001))
+    arguments = task.initial(), [b"a", b"b", b"c"], FULL_EFFORT, 1
+    assert task.mean(*arguments).tobytes() == Task.mean(task, *arguments).tobytes()
 
 
 def test_every_machine_gets_these_bytes(founder):

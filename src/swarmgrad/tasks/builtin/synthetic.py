@@ -6,7 +6,7 @@ Every operation is a single IEEE add or multiply, so all machines get the same b
 """
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cache, cached_property
 from typing import Annotated, Any
 
@@ -15,6 +15,8 @@ from msgspec import Meta, Struct
 
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.numeric.vectors import add_to_mean
+from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.draws import draw_integers
 from swarmgrad.tasks.factory import BuiltIn, Setup, read_options
@@ -70,19 +72,40 @@ class SyntheticTask(Task):
         return np.concatenate([optimum for _, optimum, _ in self._chunks()])
 
     def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
+        for _ in self._slopes(parameters, seed, share, lambda span: self._output[span]):
+            pass
+        return self._output
+
+    def mean(self, parameters: Vector, seeds: Sequence[bytes], effort: int, step: int) -> Vector:
+        """Each batch takes its whole pass, as it does alone. But it is added while it is in the cache."""
+        if len(seeds) == 1 or effort != FULL_EFFORT or type(self).gradient is not SyntheticTask.gradient:
+            return super().mean(parameters, seeds, effort, step)
+        room = np.empty(CHUNK, np.float32)
+        for place, seed in enumerate(seeds):
+            self.between_steps()
+            for span, chunk in self._slopes(
+                parameters, seed, 1.0, lambda span: room[: span.stop - span.start]
+            ):
+                add_to_mean(self._output[span], chunk, place, len(seeds))
+        return self._output
+
+    def _slopes(
+        self, parameters: Vector, seed: bytes, share: float, room: Callable[[slice], Vector]
+    ) -> Iterator[tuple[slice, Vector]]:
+        """A batch's gradient, chunk by chunk. Each is written to the `room` for its place."""
         level, *windows = draw_integers("synthetic noise", seed, 1 + self._chunk_count, 2 * WINDOWS).tolist()
         # Batches are uneven: most are a little quieter than `noise`, and a few are nearly twice as loud.
         rank = level % LOUDNESS_LEVELS / LOUDNESS_LEVELS
         loudness = self._noise * (0.7 + rank * rank * rank) / math.sqrt(share)
         # A drawn sign makes the noise exactly unbiased, whatever the table's own mean is.
         signed = np.float32(loudness), np.float32(-loudness)
-        bell, output = _bell_table(), self._output
+        bell = _bell_table()
         for (span, optimum, steepness), window in zip(self._chunks(), windows, strict=True):
             sign, start = divmod(window, WINDOWS)
-            chunk = np.subtract(parameters[span], optimum, out=output[span])
+            chunk = np.subtract(parameters[span], optimum, out=room(span))
             chunk += bell[start : start + len(chunk)] * signed[sign]
             chunk *= steepness
-        return output
+            yield span, chunk
 
     def loss(self, parameters: Vector) -> float:
         total = 0.0
