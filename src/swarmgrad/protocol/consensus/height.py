@@ -124,7 +124,7 @@ class Height:
         self._scope.close()
         if self._proposed_at is not None and self.agreement.commit:
             pacemaker.learn(self._ctx, self._ctx.now - self._proposed_at, failed=self._has_waited_in_vain)
-            if self._heir == self._ctx.me and self._is_closing:
+            if self._heir == self._ctx.me and self._is_closing and closing.is_under_way(self._ctx.view.state):
                 self._ctx.sent_ahead = self._view.height + 1, self._leading.pool.candidates()
 
     def _begin_round(self, turn: int) -> None:
