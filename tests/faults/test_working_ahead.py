@@ -6,6 +6,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.training.jobs import ComputeSlice, ComputeUpdate, PrepareStep
 from swarmgrad.protocol.types.entries import TimeUp
+from swarmgrad.protocol.types.training_messages import SliceShare
 
 
 def jobs_begun(swarm, kind):
@@ -77,3 +78,11 @@ def test_a_crew_that_has_signed_two_roots_holds_up_nobody_until_the_deadline():
     swarm = WatchedSwarm(20, hostile=[3], attack="sign-flip")
     swarm.expect(lambda: swarm.view.state.workers.notices, 30)
     assert not any(isinstance(entry, TimeUp) for block in swarm.checker.blocks for entry in block.entries)
+
+
+def test_slices_leave_their_makers_before_they_are_certified():
+    swarm = distant_swarm()
+    shares = swarm.sent(SliceShare)
+    swarm.hosts[1].profile.delay_seconds *= 3
+    swarm.advance(5)
+    assert any(send.blob for _, send, _ in shares)

@@ -59,6 +59,15 @@ class Junk(Member):
         return message, blob and replace(blob, digest=bytes(32))
 
 
+class NoCertificates(Member):
+    """Its slices are wrong, and it never sends the certificate that would show that."""
+
+    def sends(self, to, message, blob):
+        if isinstance(message, messages.SliceShare) and blob:
+            return message, replace(blob, digest=bytes(32))
+        return None if isinstance(message, messages.Proof) else (message, blob)
+
+
 class HalfOfTheMates(Member):
     def sends(self, to, message, blob):
         return (message, blob) if to % 2 else None
@@ -120,7 +129,7 @@ def test_a_calm_step_takes_one_try_and_about_two_vectors_from_each_member(member
     assert not swarm.state.workers.scores and not convicted(swarm)
 
 
-@pytest.mark.parametrize("attacker", [Withhold, Lure, NoSlices, Junk, HalfOfTheMates, Greedy])
+@pytest.mark.parametrize("attacker", [Withhold, Lure, NoSlices, Junk, NoCertificates, HalfOfTheMates, Greedy])
 @pytest.mark.parametrize("members", [7, 20, 40])
 def test_attacks_on_the_exchange_cost_time_but_no_step(members, attacker):
     swarm = warm(members, attacker)

@@ -102,7 +102,7 @@ class Attempt:
             case wire.Got():
                 exchange.offers.on_got(sender, message.part)
             case wire.Ask():
-                exchange.offers.on_ask(sender, message.parts)
+                exchange.on_ask(sender, message.parts)
 
     def on_link(self, peer: PeerId) -> None:
         if self._job:

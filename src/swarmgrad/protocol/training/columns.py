@@ -23,8 +23,15 @@ from swarmgrad.protocol.types.training_messages import SLICE, Part, Proof, Slice
 class Columns:
     """The work on one plan, which the ledger may not have fixed yet."""
 
-    def __init__(self, stage: Stage, plan: Plan, on_slice: Callable[[Proof, Blob], None]) -> None:
+    def __init__(
+        self,
+        stage: Stage,
+        plan: Plan,
+        on_slice: Callable[[SliceShare, Blob], None],
+        on_proof: Callable[[Proof], None],
+    ) -> None:
         self._stage, self.plan, self._on_slice = stage, plan, on_slice
+        self._on_proof = on_proof
         self.scope = stage.scope.child()
         self.names = plan.slice_names(stage.view.domain.run_id)
         jobs = {update.job for update in plan.updates}
@@ -37,7 +44,7 @@ class Columns:
         self.proofs: dict[int, Proof] = {}
         self.shares: dict[int, ShareCollector] = {}
         self._started: set[int] = set()
-        self._mine: dict[int, tuple[SliceShare, Blob]] = {}
+        self._mine: dict[int, SliceShare] = {}
 
     def _deal(self) -> list[int]:
         """The crew of each column. It follows from the plan alone, so all members agree on it."""
@@ -86,9 +93,9 @@ class Columns:
                 stage.timing.pace.record("slice", stage.ctx.now - began)
                 signature = self._collector(column).sign(Result("root", outcome.digest))
                 share = SliceShare(stage.number, Part(column, self.tag), outcome.digest, signature)
-                self._mine[column] = share, outcome
+                self._mine[column] = share
                 self._send_share(column)
-                self._hand_on(column)
+                self._on_slice(share, outcome)
 
         self.scope.run(
             ComputeSlice(self.plan, self.names[column], column, inputs, stage.computes_twice), computed
@@ -107,7 +114,7 @@ class Columns:
             collectors = set(self.crew(column))
             if self.waits:
                 collectors.update(stage.attempt.crews[stage.crew_of[stage.ctx.me]], [stage.host.leader])
-            stage.send(sorted(collectors), self._mine[column][0])
+            stage.send(sorted(collectors), self._mine[column])
 
     def _collector(self, column: int) -> ShareCollector:
         stage = self._stage
@@ -125,10 +132,9 @@ class Columns:
             proof = self.proofs[column] = Proof(
                 stage.number, share.part, Slice(share.root, certificate.signed)
             )
-            # The signers hold the slice, and can offer it only with its certificate.
             stage.send(sorted(set(certificate.signed.signers) - stage.linked - {stage.ctx.me}), proof)
             stage.send(sorted(stage.linked), proof)
-            self._hand_on(column)
+            self._on_proof(proof)
 
     def on_proof(self, proof: Proof) -> None:
         column = proof.part.column
@@ -138,12 +144,7 @@ class Columns:
             self.proofs[column] = proof
             if self._stage.ctx.me in proof.slice.signed.signers:
                 self._stage.send(sorted(self._stage.linked), proof)
-            self._hand_on(column)
-
-    def _hand_on(self, column: int) -> None:
-        proof, mine = self.proofs.get(column), self._mine.get(column)
-        if proof and mine and proof.slice.root == mine[1].digest:
-            self._on_slice(proof, mine[1])
+            self._on_proof(proof)
 
     def is_making(self, column: int) -> bool:
         """Whether my own work is about to give me this slice, so that I need not take it."""

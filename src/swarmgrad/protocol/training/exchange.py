@@ -6,6 +6,7 @@ ledger is about to fix. If it fixes another, they begin again with the inputs th
 
 from collections import deque
 from collections.abc import Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -20,7 +21,7 @@ from swarmgrad.protocol.types.entries import Shares, Slice
 from swarmgrad.protocol.types.jobs import Plan, Update
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import Input, Part, Proof, SliceShare, UpdateProof
+from swarmgrad.protocol.types.training_messages import Ask, Input, Part, Proof, SliceShare, UpdateProof
 
 EARLY_MESSAGES = 16
 """So many of each member's messages are kept until I have the plan that they are about."""
@@ -36,7 +37,8 @@ class Exchange:
         self.stored: tuple[Slice, ...] | None = None
         """The certificates of all its slices, once those are on my disk."""
         self._unconfirmed: dict[Part, PeerId] = {}
-        """The inputs that I hold although I know of no certified root, each with its source."""
+        """The parts that I hold although I know of no certified root, each with its source."""
+        self._proved: set[tuple[PeerId, Part]] = set()
         self._early: dict[PeerId, deque[SliceShare | Proof]] = {}
         self._has_model = self._is_ahead = False
         self._slices = 0
@@ -63,12 +65,14 @@ class Exchange:
         return is_open and planned.is_within_reach(member, part.column, extra_waits)
 
     def _is_for(self, member: PeerId, part: Part) -> bool:
-        """Only its maker passes on an input whose root may still turn out to be a lie."""
+        """Only its maker passes on a part whose root may still turn out to be a lie."""
         stage, planned = self._stage, self.columns
+        source = self._unconfirmed.get(part, stage.ctx.me)
         if part.is_slice:
             is_maker = planned and member in self._makers(part) and not self.offers.has_asked(member, part)
-            return planned is not None and part.work == planned.tag and not is_maker
-        source = self._unconfirmed.get(part, stage.ctx.me)
+            return (
+                planned is not None and part.work == planned.tag and not is_maker and source == stage.ctx.me
+            )
         is_maker = member in stage.attempt.works[part.work].crew and not self.offers.has_asked(member, part)
         # A member that asks may have a clock that is a little ahead of mine.
         return (
@@ -150,7 +154,7 @@ class Exchange:
         """More roots may be certified, or the plan may be fixed."""
         stage, confirmed = self._stage, []
         for part, source in list(self._unconfirmed.items()):
-            if stage.certified_root(part.work):
+            if not part.is_slice and stage.certified_root(part.work):
                 del self._unconfirmed[part]
                 given, blob = stage.held.pop(part)
                 if isinstance(given, Input) and self._keep(source, given, blob):
@@ -182,7 +186,8 @@ class Exchange:
             self.columns.scope.close()
             for part in self.columns.slices:
                 stage.held.pop(part, None)
-        planned = self.columns = Columns(stage, plan, self._keep_slice)
+                self._unconfirmed.pop(part, None)
+        planned = self.columns = Columns(stage, plan, partial(self._on_slice, stage.ctx.me), self._confirm)
         self.stored, self._slices, self._planned_at = None, 0, stage.ctx.now
         if planned.tag != Part(0).work:
             self._offer_inputs()
@@ -200,12 +205,28 @@ class Exchange:
 
     def _ask(self, planned: Columns) -> None:
         """Offers may have been lost, or every neighbour that holds a part may keep it from me."""
-        stage = self._stage
+        stage, me = self._stage, self._stage.ctx.me
         if planned is self.columns and self.stored is None:
             slices = [part for part in planned.slices if planned.waits or part.column in planned.proofs]
             self.intake.review(stage.offered_by)
             self.intake.ask_for([*self._inputs_wanted(planned), *slices])
+            for part in (part for part in planned.slices if self._unconfirmed.get(part, me) != me):
+                holders = stage.offered_by[part].union(planned.crew(part.column)) - {me}
+                stage.send(
+                    stage.ctx.random.sample(sorted(holders), min(2, len(holders))), Ask(stage.number, (part,))
+                )
             stage.after(lambda: stage.timing.wait / 2, lambda: self._ask(planned))
+
+    def on_ask(self, sender: PeerId, parts: Sequence[Part]) -> None:
+        """The member may hold a slice, and lack only its certificate."""
+        self.offers.on_ask(sender, parts)
+        for part in parts:
+            if (
+                isinstance(proof := self._stage.held.get(part, [None])[0], Proof)
+                and (sender, part) not in self._proved
+            ):
+                self._proved.add((sender, part))
+                self._stage.send([sender], proof)
 
     def _widen_later(self, planned: Columns) -> None:
         """While parts keep coming, more work would only hold them up. That holds for three waits."""
@@ -270,19 +291,32 @@ class Exchange:
         if planned is None or part.work != planned.tag:
             if not self._stage.attempt.plan:
                 self._early.setdefault(sender, deque(maxlen=EARLY_MESSAGES)).append(message)
-        elif isinstance(message, SliceShare):
-            planned.on_share(sender, message)
-        else:
+            return
+        if isinstance(message, Proof):
             planned.on_proof(message)
-            if blob and is_taken:
-                self._on_slice(sender, planned.proofs[part.column], blob)
+        elif blob is None:
+            planned.on_share(sender, message)
+        if blob and is_taken:
+            self._on_slice(sender, message, blob)
 
-    def _on_slice(self, sender: PeerId, proof: Proof, blob: Blob) -> None:
-        if blob.digest == proof.slice.root:
-            self.intake.on_good(sender, proof.part)
-            self._keep_slice(proof, blob)
-        else:
-            self.intake.give_up(proof.part, sender)
+    def _on_slice(self, source: PeerId, message: SliceShare | Proof, blob: Blob) -> None:
+        """Like an input, a slice leaves its maker before it has a certificate."""
+        stage, part = self._stage, message.part
+        if self.columns and (part not in stage.held or part in self._unconfirmed):
+            stage.held[part], self._unconfirmed[part] = (message, blob), source
+            if proof := self.columns.proofs.get(part.column):
+                self._confirm(proof)
+            elif source == stage.ctx.me:
+                self.offers.announce([part], stage.wide, at_once=True)
+
+    def _confirm(self, proof: Proof) -> None:
+        if (source := self._unconfirmed.pop(proof.part, None)) is not None:
+            _, blob = self._stage.held.pop(proof.part)
+            if blob.digest == proof.slice.root:
+                self.intake.on_good(source, proof.part)
+                self._keep_slice(proof, blob)
+            else:
+                self.intake.give_up(proof.part, source)
 
     def _keep_slice(self, proof: Proof, blob: Blob) -> None:
         """A slice of another size could not be applied, so I must not sign that it is stored."""
@@ -295,6 +329,7 @@ class Exchange:
             return
         stage.held[part] = proof, blob
         stage.ctx.blobs.hold(blob, stage.view.height + 1)
+        stage.send(sorted(self.offers.takers(part) - stage.linked), proof)
         is_mine = stage.ctx.me in proof.slice.signed.signers
         self.offers.announce([part], stage.wide if is_mine else stage.near, at_once=is_mine)
         self._slices += 1

@@ -93,7 +93,7 @@ class Intake:
     def on_offer(self, sender: PeerId, offer: Offer) -> None:
         stage, asked = self._stage, self._asked.get(sender, ())
         # Honest members offer a stranger only what it has asked for.
-        parts = [p for p in offer.parts if sender in stage.neighbours or p in asked]
+        parts = [p for p in offer.parts if (sender in stage.neighbours or p in asked) and stage.can_exist(p)]
         self._sources[sender] = _Source(stage.ctx.now + offer.busy_ms / 1000, offer.part_ms / 1000)
         self._offers[sender] += len(parts)
         if self._offers[sender] > MOST_OFFERED:

@@ -72,12 +72,15 @@ class Offers:
             ahead = sum(order.rank <= rank for order in self._queue)
             stage.send([peer], Offer(stage.number, tuple(parts), self._ms(ahead), _ms(self._part_seconds)))
 
+    def takers(self, part: Part) -> set[PeerId]:
+        return {peer for peer, taken in self._taken.items() if part in taken}
+
     def has_asked(self, peer: PeerId, part: Part) -> bool:
         return part in self._awaited.get(peer, ())
 
     def on_ask(self, sender: PeerId, parts: Sequence[Part]) -> None:
         if len(awaited := self._awaited.setdefault(sender, set())) < MAX_PARTS:
-            awaited.update(parts)
+            awaited.update(filter(self._stage.can_exist, parts))
         self._offer(
             sender, [part for part in dict.fromkeys(parts) if part not in self._taken.get(sender, ())]
         )

@@ -17,7 +17,7 @@ from swarmgrad.protocol.training.timing import Timing
 from swarmgrad.protocol.types.entries import Result, Shares
 from swarmgrad.protocol.types.records import Record, require
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import Input, Message, Part, Proof, UpdateProof
+from swarmgrad.protocol.types.training_messages import Input, Message, Part, Proof, SliceShare, UpdateProof
 
 GAUGING_SECONDS = 4.0
 """A host takes up to so long to tell how slow a clogged line is."""
@@ -67,7 +67,7 @@ class Stage:
     """Both are as of the latest block."""
     neighbours: frozenset[PeerId]
     on_trouble: Callable[[Unsteady | Unable], None]
-    held: dict[Part, tuple[Input | Proof, Blob]] = field(default_factory=dict)
+    held: dict[Part, tuple[Input | SliceShare | Proof, Blob]] = field(default_factory=dict)
     """The parts that I have, each with the message that goes with it."""
     offered_by: dict[Part, set[PeerId]] = field(default_factory=dict)
     proofs: dict[int, UpdateProof] = field(default_factory=dict)
@@ -98,6 +98,9 @@ class Stage:
     @cached_property
     def part_bytes(self) -> int:
         return self.view.codec(self.attempt.columns).size("input")
+
+    def can_exist(self, part: Part) -> bool:
+        return part.column < self.attempt.columns and abs(part.work) <= len(self.attempt.works)
 
     @cached_property
     def is_large(self) -> bool:

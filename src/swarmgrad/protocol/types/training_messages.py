@@ -53,6 +53,8 @@ class UpdateProof(OfTry, tag="update proof", frozen=True):
 
 
 class SliceShare(OfTry, tag="slice share", frozen=True):
+    """If a blob comes with it, that is the slice, whose certificate is to follow."""
+
     part: Part
     root: Digest
     signature: BlsSignature
