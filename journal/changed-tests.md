@@ -854,3 +854,17 @@ Another reader compared the tests with b2faf387. "Run" means that the old form w
 | `scripts/test-stages` | The guard against hangs is 1,200 s, not 300 s | Accepted from its description. It is no limit of the product |
 | `test_earlier_runs.py`, `test_new_runs.py`, `test_verify.py` at the switch | Format 7's names, and a third member where a pair would pause | As strict. A wrong sum is computed again only by a direct call, and no longer through `verify` |
 | `test_floods.py`, `test_society.py`, `test_round_changes.py` as ported | Smaller heirs | The limits that remain are the old ones. [What they lack](fault-tests-of-format-7.md) is listed, but for one test: that a false certificate counts against its signer and not its relay. `test_ledger.py` was compared by its tests' names only |
+
+### The last changes
+
+A third reader read these, and did not run their old forms.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_catching_up.py`, a long download | Silent sources give the first six pieces that were asked for, not the first six to arrive | The limits are unchanged. It no longer covers pieces that arrive out of order, which can waste more than two in a move |
+| `test_left_out.py`, `test_join_dashboard.py` | They wait for the last loss before they stop a peer | As strict. Another test demands the exit code of a peer that is stopped sooner |
+| `test_broken_builds.py`, evidence passed unseen | The broken build bans two members at their first conviction | As strict for the checker, since the ban still needs forged evidence. It no longer shows that a forger gets from a conviction to a ban |
+| `test_own_work.py` | It looks for the crew without a job, now that crews take turns | As strict |
+| `test_founding.py` | Two tests of exceptions from 6 bits went with that default | They follow the product. No test now pins 8 bits for `text` and `hf` by name |
+| `test_rounds.py` | Tuned rounds need three rounds in a step, and the end of their schedule is no longer asserted | They follow the product. The second is weaker |
+| `test_calibrate.py`, `test_stopwatch.py` | Additions | Stricter |

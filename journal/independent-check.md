@@ -704,3 +704,48 @@ Three loads ran on 3fb9b799. None had a fork, an honest ban, a lost step or a wr
 | rounds, 10, 23 | 780 | 99 | None failed |
 
 That failure is the checker's. Each stored certificate has 9 signers of 13 voters, and the honest signers' logs show their votes. One was a leaver that kept its seat for ten blocks, where the checker allows about four. It has since been [mended](bugs/checks-that-misjudged.md).
+
+## Format 7, before and after its last fixes
+
+Somebody who wrote none of the code repeated the check on one overloaded machine. The promises are those of [the checker's list](../tests/promises/README.md).
+**No run had a fork, a lost step, an honest ban or suspension, or a miscounted batch. `progress` failed on the final source.**
+
+### The final source, b85ac762
+
+| Run | Peers, seed | Steps | Faults | Verdicts |
+|---|---|---|---|---|
+| `load.py --counted`, single steps, every occasion | 14, 711 | 666 | 83 | **`progress` failed.** An honest member [was benched for 247 steps](bugs/slow-swarm-benches-the-honest.md), and three newcomers [logged an internal error](bugs/newcomer-links-to-unknown-members.md) |
+| `load.py --counted --way rounds` | 10, 702 | 308 | 75 | All kept. But see the two earlier runs of this seed below |
+| Rounds founded with 8c65cc67, then migrated | 8, 32 | 264 in all | 26 after the migration | All kept. The migration was killed four times, with a power cut after each |
+| Random schedules of single steps | 3, 909; 7, 916; 20, 913 | 50; 40; 60 | 7; 5; 7 | All kept. The first trained `text`, and the second had 3 million floats. Peers had one to three threads |
+| Random schedules of rounds | 2, 911; 100, 917 | 70; 40 | 10; about 5 | All kept |
+| Crews of one, with enormous slices | 14 | 36 | 3 | 75 false slices counted, and none passed the radius |
+| Crews of one, with enormous rounds | 8 | 36 | 3 | 36 false updates counted, and no slice passed the radius. `on-disk` failed, because the model diverged and `export` then writes the best step. With `--step 36` it gave the logged hash |
+
+The last row shows what promise 3 is worth: the radius bounds each step, and a captured ring still ruins the model. In a random schedule one fault strikes one peer, or up to all.
+In a fresh clone, `scripts/demo` and the README's run with liars worked as written. So did `init`, `invite` and `join` on loopback, on an earlier commit.
+
+### Earlier commits
+
+| Code | Run | Result |
+|---|---|---|
+| 5f0fc25a | A load of 14 peers, seed 701, with 640 steps and 100 faults | All kept |
+| 5f0fc25a | A migration of single steps, seed 31 | `amendment` failed through the script's fault. It asked for smaller steps, which members rightly refuse without `--any-rates` |
+| 5f0fc25a, ff00b95d | Seven random schedules of 2 to 14 peers, with 6 and 8 bits, Muon and rounds | All kept |
+| ec9b453e | 100 peers under `mixed`, seed 905 | `only-published` failed through the checker's fault. It judged an attacker that shifts its parameters on purpose, and now judges only honest peers |
+| ec9b453e | The load of rounds, seed 702 | **`progress` failed.** [The last crews never got a job](bugs/last-crews-never-train.md), which is fixed |
+| with that fix | The same | **`progress` failed.** A member that had lost power several times was benched, and computed nothing for 180 steps. The bench has not changed since, so the later pass is no sign of a fix |
+
+Reading found that [a leader could spoil a ban's evidence](bugs/leader-spoils-a-bans-evidence.md). An old case found that [a restart lost a planned update](bugs/restart-loses-a-planned-update.md). Both are fixed.
+
+### Does the checker catch a doctored record?
+
+Twenty edits were made to a sound record, one at a time. They included another hash, an early resumption, an honest ban, a block without a quorum, and a batch that counted twice, at half weight or in only some slices.
+Two passed at first: an export of a step that nobody had applied, and one batch that only one host had computed. Both now fail, the second only in a counted load. All twenty are caught.
+
+### The cases of earlier bugs
+
+Of the scripts that reproduce earlier bugs with documented commands, 167 ran on commits before the last, some after small edits for renamed events and new options. Of those, 121 passed and 39 never reached their question.
+Most of the 39 need a pair to go on with one member, or an option or a field that is gone. Not all were examined, and U5, R2, R6 and V15 may hide a fault.
+Seven reported a fault. O4, R8 and Y10 show known issues. R5 and R7 meet refusals that the manual describes. D4 assumes the old order of the data, and N8 counted two threads that together took 0.7 processors.
+Cases that import the package's inner modules were not run, nor were those on sign-ups.

@@ -10,4 +10,4 @@
 
 **Cost.** One more signature check for each such tally, and those are rare.
 
-**What remains.** A leader can still swap the signatures of two true tallies. Only the lab's `UpdateRecord.check_signatures` reads those one by one, and it then raises although all have signed.
+**Open.** A leader can still swap the signatures of two true tallies. Only the lab's `UpdateRecord.check_signatures` reads those one by one, and it then raises although all have signed. There is no expected failure.

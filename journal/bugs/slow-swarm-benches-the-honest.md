@@ -18,3 +18,5 @@
 **Cost.** Attackers who are not benched yet are forgiven with the others. A machine that slows down alone can still sit out for 128 steps.
 
 **Tests.** `test_slowdowns_of_the_whole_swarm_bench_nobody` and `test_a_miss_that_most_have_is_forgiven_but_frees_nobody_from_the_bench`.
+
+**Open.** [A later load](../independent-check.md#format-7-before-and-after-its-last-fixes) made all machines 50 times slower while six members died in turn. A member that was not among them was benched from step 396 to step 641, so it had three misses. Only one is forgiven in 128 steps. Why the rule above did not forgive them was not established. There is no expected failure. The load was `load.py --counted --seconds 560 --seed 711`.
