@@ -75,3 +75,7 @@ Nine of those showed a real loss, as members that cannot punch had dropped out o
 | One case each of 395 tests, comparing the working folder, signal handlers, children, environment and PyTorch's settings before and after | a few threads, and five variables that seem harmless |
 
 That does not rule out a test that fails once in a hundred runs.
+
+## Fewer workers for real peers
+
+With 16 workers on 32 cores, the real peers alone left no core idle, and a whole run took 12.5 minutes. Three such runs in a row each had one real test fail by chance, a different one each time. All three tests had assumed an order or a speed, and were mended. Others may do the same, so that stage now has 10 workers. It had 8 before the stages ran side by side.
