@@ -134,6 +134,27 @@ The last tenth to get the slices were mostly those who cannot punch (84%, agains
 
 **The first seven steps cost most of the difference to the aim.** The attack spoils two tries, but five were slow. The simulator showed why once its batches took longer under load than at the start, as they do here. Half of the members stated a time beyond the first ring's pace, so the crews changed in every step. That gave each of them a miss, and such a common miss is forgiven to all, the attackers included. A run's first rings now keep members until they state twice the pace. In two simulated seeds, that raised the rate over nine steps from 8.6 and 9.4 to 13.6 and 11.5.
 
+### The final timing
+
+The two commits ran in turns on the idle machine, for 20 steps at 8 bits.
+
+| | Batches a second | Median step, s | Longest, s | Sent in a step, MB |
+|---|---|---|---|--:|
+| 99e0e213 | 14.57, 13.73, 13.57 | 5.1, 5.2, 5.2 | 13.1, 13.9, 13.1 | 20 |
+| 8c65cc67 | 10.27, 10.55, 10.84 | 7.9, 7.6, 7.6 | 8.8, 10.7, 8.9 | 34 |
+
+| Seconds until an honest member, in steps 8 to 20 of the middle run... | Half | 90% | Last |
+|---|--:|--:|--:|
+| Has its update | 0.1 | 0.2 | 0.3 |
+| Knows the plan | 0.5 | 1.2 | 1.3 |
+| Has its column's inputs | 1.6 | 1.9 | 2.1 |
+| Has all slices | 3.3 | 3.8 | 4.4 |
+| Hears that the step is committed | 5.1 | 5.1 | 5.2 |
+
+A member trained for 19% of the time, wrote to its disk for 2%, and kept its uplink 51% busy. It waited for the plan for 9%, for inputs for 17%, for slices for 34% and for the commit for 34%. Of the last tenth to get the slices, 79% cannot punch. The slices travel in 1.9 s, where their bytes need about 1.6.
+
+**The wider leeway helped real peers less than the simulator had promised.** Steps 2 to 7 took 57, 61 and 59 s together, against 62 s before at 6 bits. In the middle run they took 7.2, 9.1, 13.7, 13.9, 10.2 and 6.9 s. So the first stated times are not the whole cause, and we did not trace these steps again. They are where to look first, since the later steps alone are within a few percent of the aim.
+
 ### Turnover
 
 Each row is one run of 100 real peers with 10M floats at 6 bits, from before that last change.
