@@ -10,6 +10,11 @@ One machine holds about 400 small peers. So we wrote down the questions that onl
 2. What does `far-attacked` make, with 1,000 peers of 10M floats?
 3. Do the 1,800 stay safe through a day of ten minutes, in which a third of the honest sleep at once and keep coming back? No run has had sleepers return.
 
+Those runs left two more questions, both at the default of 8 bits.
+
+4. What do `far-attacked` and calm `far` make, and what does format 6 make in `far-attacked` beside them? Calm `far` has never run with crews. A swarm needs 64 machines of 4 cores.
+5. Do the 1,800 keep stepping for 150 steps while 2% come or go each minute, and then through a power cut, a lost site and an amendment? They need 80 machines of 8 cores.
+
 The machines' links are tunnels that use their own cores, and their processors can differ by a factor of two. Each figure is from one run. Format 6 was not run again beside them, so its figures are from other machines. **All runs on 640 cores but the last, and those of 1,000 peers, sent 6 bits for each value,** which was the default for a while. It is now 8 again.
 
 ## 1,800 peers
