@@ -50,7 +50,7 @@ Among 60 simulated peers on home links with NAT, `lurk` cost a tenth: 7.1 batche
 
 ## Steering
 
-[The threat model](../docs/threat-model.md#steering-by-choice) has the figures. The reference is a run with steps of the same sizes that takes the batches in their order, since chance alone moves each step of an unpaired run by 0.2.
+[The results](../docs/results.md#steering) have the figures. The reference is a run with steps of the same sizes that takes the batches in their order, since chance alone moves each step of an unpaired run by 0.2.
 
 We had expected the job's seed to end the choice among rounding errors. It does so only within one step. A batch that returns has another job, and so another error.
 The gradients here have a few values 32 times as large as the rest, which makes their rounding coarser than that of even values.

@@ -19,6 +19,23 @@ Most of the length was a second copy of something. Cutting by kind brought it to
 
 The price is that a reader has to run a command or open a file for the last details. In return those cannot go out of date.
 
+## The second rewrite
+
+By format 7 the manual had grown back to 37,000 words, and a new user found most of it cryptic. Earlier cuts had compressed sentences instead of deleting facts, so the specification used 46 words that its glossary lacked.
+It also never said why the promises follow from the rules. It now opens with an overview and a worked step, and argues each promise. To make room, it leaves to the modules the formulas for need and for a seed's price, the order of leaders,
+the schedule of retries, the states of the lifecycle, the proofs of snapshots in tiny rolls, the routes of large swarms, and the tables of packages and of a folder's files. Commit ed2a91c3 has the text with all of those.
+
+These limits left the threat model at the same time:
+
+- Attackers can break the crews of a run's first ring, which are large, for a few tries. That earns them misses.
+- At night the attackers are a larger share of those who are awake, and crews grow to allow for that.
+- In a roll of under seven, three keys can forge a snapshot, or a quorum of any voters since that roll. Such a forgery loses to an honest offer with more known signers.
+- A key that has voted on a second ledger stops its peer whenever somebody shows it that vote.
+- Any member can found a successor from an earlier step. That run's later steps have other hashes than its source's.
+- After a day's outage of the whole run, a peer that knows only addresses which have never answered can be 90 minutes late, unless it is restarted.
+- All peers hash strings with one known seed, so an attacker who may fill a table can make a look-up walk all of it. That took 14 µs for 11,000 chosen keys, in place of 0.02 µs. The table of members' keys, which can grow far larger, is salted.
+- `join` dials loopback only for a run of its own user's. It takes a private network's run file only from inside that network.
+
 ## Lesser limits
 
 These left the threat model because each is a detail of a risk that it names. Those of the sampled audits and challenges went with them, in 66484c69.

@@ -12,7 +12,7 @@ deviations a step. Slices are chosen one by one, so the gain grows with the root
 rules, it shifted each step by 0.27 at 20 peers, 0.43 at 100 and 0.84 at 1,000. With 100 peers it raised both
 triggers of `benchmarks/triggers.py` over 0.99 within 1,000 steps, at a held-out loss about 0.03 above a calm run's.
 
-The current figures are in [the threat model](../docs/threat-model.md#steering-by-choice).
+The current figures are in [the results](../docs/results.md#steering).
 
 ## What did not work
 
