@@ -185,6 +185,7 @@ Each bug has a file in [bugs/](bugs/README.md), whose index lists the open ones.
 | [Local launcher](local-launcher.md) | How do a thousand peers start on one machine? | current |
 | **Releases** | | |
 | [The manual](manual.md) | What belongs in it, and which lesser limits does it leave out? | current |
+| [The fine print of tasks](fine-print-of-tasks.md) | Which rare rules for tasks, scripts and data does the manual leave out? | current |
 | [Successors claim nothing](successors-claim-nothing.md) | How can members move to a new run without knowing where the old one ended? | current |
 | [Successors in format 7](successors-in-format-7.md) | Who sits first, and how does an old epoch go on in a new order? | current |
 | [Migration](migration.md) | How do strangers change the rules of a run that has begun? | current |
