@@ -1,6 +1,6 @@
 # Whom to audit, how often, and what to do about lies that got in
 
-**Reversed.** The few lies that sampled audits let through [could plant a backdoor](bugs/backdoor-in-single-steps.md), so [every gradient now has a line](lines.md).
+**Reversed.** The few lies that sampled audits let through [could plant a backdoor](bugs/backdoor-in-single-steps.md), so every gradient got [a line](lines.md) of checkers, and now has [a crew](ring-rules.md).
 
 ## The problem
 

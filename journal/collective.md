@@ -1,6 +1,6 @@
 # 1,800 real peers
 
-**Status: current.**
+**Since then.** These runs are of format 6. [Where the time goes](where-the-time-goes.md) has those of format 7.
 
 ## A question for many machines
 

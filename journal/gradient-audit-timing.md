@@ -1,6 +1,6 @@
 # Auditing after one's own gradient, or instead of it
 
-**Reversed.** Sampled audits have given way to [lines](lines.md).
+**Reversed.** Sampled audits gave way to [lines](lines.md), and those to [crews on a ring](ring-rules.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Starting the next step during the votes
 
-**Reversed.** A peer now begins a step only once the last is committed, since [one hostile leader could get honest peers banned](bugs/running-ahead.md). Only the second buffer remains: the optimizer runs on a proposal during the votes, and nothing is computed or signed on its result.
+**Reversed.** This design was dropped, since [one hostile leader could get honest peers banned](bugs/running-ahead.md). In format 7 members [work ahead again](home-waits.md#the-second-pass), but sign nothing until the ledger has dealt that job.
 
 ## The problem
 

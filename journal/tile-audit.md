@@ -1,6 +1,6 @@
 # Who checks a tile?
 
-**Reversed.** One auditor let allies commit wrong tiles, so every tile now needs [a line of attesters](bugs/allies-attest-wrong-tiles.md), each of whom recomputes all of it. Secret chunks are still not used.
+**Reversed.** One auditor let allies commit wrong tiles, so every tile came to need [a line of attesters](bugs/allies-attest-wrong-tiles.md). Format 7 has no tiles, and [a whole crew](ring-rules.md) computes each slice.
 
 An owner sends all of a tile's inputs to one drawn auditor, which recomputes it bit for bit. That is as many bytes
 as a whole gradient, and a silent auditor makes the owner send them twice. The rival, commit 8f56ca6 on commit
