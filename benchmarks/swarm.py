@@ -79,6 +79,10 @@ def run(options: argparse.Namespace) -> None:
         if options.replaced and not founded:
             for number in swarm.numbers:
                 lose_disk(swarm.home(number))
+        if options.archives:
+            for number in swarm.numbers:
+                home, archive = swarm.home(number), options.archive or number in options.archives
+                home.save_settings(msgspec.structs.replace(home.settings(), archive=archive))
         launcher = Launcher(swarm)
         print(f"run {swarm.run_blob.digest.hex()[:12]}: {len(swarm.numbers)} peers here", flush=True)
         try:
@@ -142,6 +146,7 @@ def _parser() -> argparse.ArgumentParser:
         add("--start-at", type=float, default=0.0, help="hold the peers until this Unix time")
         add("--timeout", type=float, default=float("inf"), help="give up after this many seconds")
         add("--linger", type=float, default=10.0, help="seconds to serve other machines after the end")
+        add("--archives", type=int, nargs="+", metavar="PEER", help="only these peers keep all history")
         add("--replaced", action="store_true", help="these peers ran before, on a disk that is lost")
     command = commands.add_parser("merge", help="make report.json from the machines' logs")
     command.set_defaults(action=merge)

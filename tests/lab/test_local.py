@@ -310,7 +310,7 @@ def test_a_run_refuses_other_options_and_a_second_launcher(lab, capsys):
 def test_machines_that_share_nothing_run_one_swarm(tmp_path):
     script = [sys.executable, str(Path(__file__).parents[2] / "benchmarks" / "swarm.py")]
     shared = [*SMALL, "--peers", "5", "--steps", "10", "--hosts", "127.0.0.1,127.0.0.1", "--linger", "3"]
-    shared += ["--first-port", str(10000 + os.getpid() % 1000 * 5), "--timeout", "120"]
+    shared += ["--first-port", str(10000 + os.getpid() % 1000 * 5), "--timeout", "120", "--archives", "1"]
     machines = [
         subprocess.Popen(
             [*script, "run", *shared, f"--host-index={i}", f"--dir=run{i}", f"--output=logs/{i}"],
@@ -320,6 +320,7 @@ def test_machines_that_share_nothing_run_one_swarm(tmp_path):
     ]
     assert [machine.wait() for machine in machines] == [0, 0]
     assert sorted(os.listdir(tmp_path / "run1" / "peers")) == ["1", "3"]
+    assert [Home(tmp_path / "run1" / "peers" / name).settings().archive for name in "13"] == [True, False]
     subprocess.run([*script, "merge", "logs"], cwd=tmp_path, check=True)
     report = json.loads((tmp_path / "report.json").read_text())
     assert (report["steps"], report["violations"], report["peers_without_logs"]) == (10, [], [])
