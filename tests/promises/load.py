@@ -1,6 +1,6 @@
 """Strike real peers with faults at delicate moments, record all that they answer, and judge the record.
 
-    python tests/promises/load.py DIR --way rounds --seconds 600 --seed 1
+    python tests/promises/load.py DIR --way rounds --seed 1
 
 It needs root, nft and mkfs.ext4, and touches only namespaces of its own. If DIR has a record already, that
 is judged again. The exit status is 1 if a promise is broken.
@@ -15,10 +15,12 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import cycle
+from functools import partial
+from itertools import chain, cycle, takewhile
 from pathlib import Path
 
 from checker.hosts import Site
+from checker.migration import MigratedLoad
 from checker.occasions import OCCASIONS, WAYS, CountedLoad, Load
 from checker.record import Record
 from checker.verdict import broken
@@ -37,12 +39,15 @@ def ask(site: Site, done: threading.Event) -> None:
 def run(options: argparse.Namespace) -> None:
     site, done, end = Site(options.dir.absolute()), threading.Event(), time.monotonic() + options.seconds
     kind = CountedLoad if options.counted else Load
-    load, occasions = kind(site, options.way, options.attacks, options.seed), cycle(options.occasions)
-    asking = ThreadPoolExecutor().submit(ask, site, done)
+    kind = partial(MigratedLoad, options.migrate_from.absolute()) if options.migrate_from else kind
+    load = kind(site, options.way, options.attacks, options.seed)
+    again = takewhile(lambda _: time.monotonic() < end, cycle(options.occasions))
+    occasions = chain(options.occasions, again)
     try:
         well = load.found(options.peers, options.dialable)
-        while well and time.monotonic() < end:
-            site.note("occasion", kind=(occasion := next(occasions)))
+        asking = ThreadPoolExecutor().submit(ask, site, done)
+        while well and (occasion := next(occasions, None)):
+            site.note("occasion", kind=occasion)
             print(f"step {site.step}: {occasion}", flush=True)
             getattr(load, occasion)()
             well = load.settle()
@@ -66,10 +71,12 @@ def main() -> int:
     add = parser.add_argument
     add("dir", type=Path)
     add("--way", choices=WAYS, default="steps", help="single steps or local rounds (default: steps)")
-    add("--counted", action="store_true", help="end with an epoch, and count the batches from the weights")
+    either = parser.add_mutually_exclusive_group().add_argument
+    either("--counted", action="store_true", help="end with an epoch, and count the batches from the weights")
+    either("--migrate-from", type=Path, metavar="SRC", help="found the run with this package of format 6")
     add("--peers", type=int, default=14, help="of whom 15%% attack (default: 14)")
     add("--dialable", type=int, default=3, help="the others are behind NAT (default: 3)")
-    add("--seconds", type=float, default=600, help="after which no occasion begins (default: 600)")
+    add("--seconds", type=float, default=0, help="repeat the occasions for so long (default: each once)")
     add("--seed", type=int, default=0)
     add("--attacks", nargs="+", default=ATTACKS, help="a banned liar is replaced by the next")
     add("--occasions", nargs="+", choices=[*OCCASIONS, "upgrade_at_floor"], default=OCCASIONS)

@@ -48,10 +48,12 @@ def test_promises_are_kept(trial, turn, tmp_path):
     assert {verdict.promise for verdict in verdicts if verdict.observations} >= due
 
 
-@pytest.mark.parametrize("attack", ["allies:Giant", "allies:GiantSlices"])
-def test_the_radius_bounds_lies_that_get_past_the_crews(attack, tmp_path):
+@pytest.mark.parametrize(
+    ("attack", "rounds"), [("allies:Giant", False), ("allies:GiantSlices", False), ("allies:Giant", True)]
+)
+def test_the_radius_bounds_lies_that_get_past_the_crews(attack, rounds, tmp_path):
     with Swarm(tmp_path) as swarm:
-        verdicts = trials.captured_crews(swarm, attack)
+        verdicts = trials.captured_crews(swarm, attack, rounds=rounds)
     print(*verdicts, sep="\n")
     assert not broken(verdicts)
     assert all(verdict.observations for verdict in verdicts)

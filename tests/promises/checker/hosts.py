@@ -46,8 +46,8 @@ class Host:
         """`role` is `join`, `watch` or the name of an attack."""
         self.site, self.number, self.role, self.ip = site, number, role, f"10.77.{number}.2"
         self.address = [f"--address={self.ip}:{24000 + number}"] * dialable
-        self.disk, self.image, self.copy, self.trap = (
-            site.folder / "disks" / f"{number}{end}" for end in ("", ".img", ".copy", ".trap")
+        self.disk, self.image, self.copy, self.trap, self._model = (
+            site.folder / "disks" / f"{number}{end}" for end in ("", ".img", ".copy", ".trap", ".safetensors")
         )
         self.home, self.invitation = self.disk / "home", ""
         self.process: subprocess.Popen | None = None
@@ -114,15 +114,16 @@ class Host:
         path = os.pathsep.join(str(path) for path in search if path)
         return os.environ | {"PYTHONPATH": path, "WITNESS_FILE": os.devnull, "PYTHONUNBUFFERED": "1"}
 
-    def start(self) -> None:
+    def start(self, *, following: bool = False) -> None:
         self.reap()
         words = ["-m", "swarmgrad", self.role, "--home", self.home]
         if self.role not in ("join", "watch"):
             allies = [host.member for host in self.site.liars if host.member is not None]
             words = ["-m", "liar", self.role, self.home, self.site.hosts[0].home, *allies]
-        elif not (self.home / "run.bin").exists():
-            words += [self.invitation, *self.address, "--private-network"]
-            words += ["--any-rates"] if self.role == "join" else []
+        elif following or not (self.home / "run.bin").exists():
+            words += [self.invitation, *self.address]
+            if not self.site.is_earlier:
+                words += ["--private-network"] + ["--any-rates"] * (self.role == "join")
         files = {"TRAP": self.trap, "PACE": self.site.pace}
         files["WITNESS_FILE"] = self.site.record / f"{self.number}.gradients"
         with self._log_lock, (self.site.record / f"{self.number}.{self.life + 1}.out").open("w") as output:
@@ -181,8 +182,8 @@ class Host:
             self.step, self.events = 0, []
             self.note("disk")
 
-    def command(self, *words: object) -> subprocess.CompletedProcess[str]:
-        line = [*self._enter, "timeout", PATIENCE_S, sys.executable, "-m", "swarmgrad", *words]
+    def command(self, *words: object, seconds: float = PATIENCE_S) -> subprocess.CompletedProcess[str]:
+        line = [*self._enter, "timeout", "--signal=KILL", seconds, sys.executable, "-m", "swarmgrad", *words]
         line += ["--home", self.home]
         return subprocess.run(list(map(str, line)), env=self._environment(), capture_output=True, text=True)
 
@@ -191,18 +192,29 @@ class Host:
         with self.folder_lock:
             if command != "status" and not self.said("applied"):
                 return
-            applied, file, answer = self.step, self.image.with_suffix(".safetensors"), {}
-            result = self.command(command, *{"status": ["--json"], "export": [file]}.get(command, []))
+            applied, answer = self.step, {}
+            result = self.command(command, *{"status": ["--json"], "export": [self._model]}.get(command, []))
             if command == "status" and not result.returncode:
                 told = json.loads(result.stdout)
                 answer = {key: told[key] for key in ("me", "step", "condition", "reason")}
                 self.member = self.member if told["me"] is None else told["me"]
-            elif file.exists():
-                with safe_open(file, "np") as tensors:
-                    digest = blake3(tensors.get_tensor("parameters").tobytes()).hexdigest()
-                    answer = {"step": int(tensors.metadata()["step"]), "digest": digest}
-                file.unlink()
+            elif command == "export":
+                answer = self._take_model()
             self.note(command, code=result.returncode, error=result.stderr[-400:], applied=applied, **answer)
+
+    def exported(self) -> dict[str, object]:
+        self.command("export", self._model)
+        return self._take_model()
+
+    def _take_model(self) -> dict[str, object]:
+        """The step and the hash of what `export` wrote, if anything."""
+        if not self._model.exists():
+            return {}
+        with safe_open(self._model, "np") as tensors:
+            digest = blake3(tensors.get_tensor("parameters").tobytes()).hexdigest()
+            answer = {"step": int(tensors.metadata()["step"]), "digest": digest}
+        self._model.unlink()
+        return answer
 
     def close(self) -> None:
         self.stop()
@@ -219,6 +231,8 @@ class Site:
         self.hosts: list[Host] = []
         self.release: Path | None = None
         """What newcomers install, if not this package."""
+        self.is_earlier = False
+        """Whether that is a release of format 6, which asks for no consent."""
         self._cuts = count()
         shell("ip link set lo up && echo 1 > /proc/sys/net/ipv4/ip_forward")
 

@@ -94,17 +94,21 @@ class Load:
         return result.stdout
 
     def found(self, peers: int, dialable: int) -> bool:
+        site = self.site
+        site.pace.write_text("1")
+        site.note("founded", rounds=WAYS[self.way] > 1, founders=1)
+        self._organize("init", self._run_file(0.01, founding=True), *self.organizer.address)
+        self._start_members(peers, dialable)
+        return self.settle()
+
+    def _start_members(self, peers: int, dialable: int) -> None:
         """Half of those behind NAT can punch no link to each other."""
         site, self._hostile = self.site, peers * 15 // 100
-        site.pace.write_text("1")
-        site.note("founded", rounds=WAYS[self.way] > 1)
-        self._organize("init", self._run_file(0.01, founding=True), *self.organizer.address)
         for line in self._organize("invite", "--count", peers - self._hostile - 1).split():
             site.add("join", line, dialable=len(site.hosts) < dialable)
         site.drop((site.hosts[dialable::2], site.hosts[dialable::2]))
         for host in site.hosts:
             host.start()
-        return self.settle()
 
     def _replace_liars(self) -> None:
         banned = {event["peer"] for host in self.site.honest for event in host.said("banned")}

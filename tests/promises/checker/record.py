@@ -31,8 +31,9 @@ class Record:
                 if peer in lives:
                     lives[peer][-1].events.append(event)
         damaged = {self.members.get(note["host"]) for note in self.of("disk")}
-        self.everybody = History(1, liars, dict(lives))
-        self.history = History(1, liars, {p: each for p, each in lives.items() if p >= 0}, damaged=damaged)
+        founders, admitted = self.of("founded")[0]["founders"], {p: lives[p] for p in lives if p >= 0}
+        self.everybody = History(founders, liars, dict(lives))
+        self.history = History(founders, liars, admitted, damaged=damaged)
 
     def of(self, *kinds: str) -> list[Event]:
         return [note for note in self.notes if note["event"] in kinds]
@@ -45,6 +46,7 @@ class Record:
             *self._answers(),
             *self._gradients(),
             *self._changes(),
+            self._migration(),
             self._counts(),
             self._progress(),
         ]
@@ -106,6 +108,20 @@ class Record:
         for host in (host for host, role in self.roles.items() if role == "watch"):
             seatless.expect(host not in self.members, f"host {host} is on the roll")
         return [amended, upgraded, limited, seatless]
+
+    def _migration(self) -> Verdict:
+        """Each folder gives the earlier release's last model, and the new run's steps follow on that."""
+        verdict = Verdict("migration")
+        for last in self.of("migrating"):
+            for note in self.of("migrated"):
+                is_same = (note.get("step"), note.get("digest")) == (last["step"], last["digest"])
+                verdict.expect(is_same, f"{note} is not {last}")
+            first = min(event["step"] for _, event in self.everybody.of("applied"))
+            verdict.expect(first == last["step"] + 1, f"the new run began with step {first}, after {last}")
+            notes = [note for host in self.honest for note in read_events(self.folder / f"{host}.gradients")]
+            is_used = any(note["parameters"] == last["digest"] for note in notes)
+            verdict.expect(is_used, "nobody trained on the earlier run's last model")
+        return verdict
 
     def _counts(self) -> Verdict:
         """In each member's last weights, every copy of every batch's mark has counted once an epoch."""

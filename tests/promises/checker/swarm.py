@@ -89,7 +89,8 @@ class Swarm:
         scenario = self.folder / "scenario.toml"
         scenario.write_text(toml(tables))
         options = {"peers": self.founders, "task": "witness:make", "steps": steps}
-        options |= {"attack": f"{attack}:{len(self.attackers)}", "scenario": scenario, "dir": self.directory}
+        options |= {"scenario": scenario, "dir": self.directory}
+        options |= {"attack": f"{attack}:{len(self.attackers)}"} if self.attackers else {}
         arguments = [f"--{name}={value}" for name, value in options.items()] + ["--archive"] * archive
         if archive:
             self.archives = set(range(self.founders))

@@ -280,23 +280,24 @@ def uneven_crews(swarm: Swarm) -> list[Verdict]:
     return _archived(swarm, "sign-flip", founders=7)
 
 
-def captured_crews(swarm: Swarm, attack: str = "allies:Giant") -> list[Verdict]:
+def captured_crews(swarm: Swarm, attack: str = "allies:Giant", *, rounds: bool = False) -> list[Verdict]:
     """Each member is a crew by itself, so enormous lies count, and only the radius is left to bound them."""
     rules = "[rules]", {"hostile_percent": 0, "least_signers": 1}
     plain = {"name": "sgd", "learning_rate": SGD_RATE, "momentum": 0, "weight_decay": 0}
     optimizer = "[optimizer]", plain | {"warmup_steps": 0, "final_rate_share": 1}
-    _start_archived(swarm, attack, 7, 40, rules, optimizer)
+    _start_archived(swarm, attack, 7, 40, rules, optimizer, ("[task]", {"local_steps": 4 if rounds else 1}))
     swarm.finish()
     history = swarm.history()
     audited = {verdict.promise: verdict for verdict in archives.audit(swarm, history)}
     counted = Verdict("lies-count")
     lies = audited["signs-its-gradient" if attack == "allies:Giant" else "slice-audit"].breaches
     counted.expect(lies, "no lie got past the crews")
-    moves = archives.moves(swarm, history, SGD_RATE)
+    # The outer step of rounds has momentum, so there a move does not show one step's aggregate.
+    moves = [] if rounds else [archives.moves(swarm, history, SGD_RATE)]
     return [
         same_state(history),
         *stores.exports(swarm, history),
-        moves,
+        *moves,
         audited["shift"],
         audited["radius"],
         counted,
