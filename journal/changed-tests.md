@@ -869,4 +869,13 @@ A third reader read these, and did not run their old forms.
 | `test_rounds.py` | Tuned rounds need three rounds in a step, and the end of their schedule is no longer asserted | They follow the product. The second is weaker |
 | `test_calibrate.py`, `test_stopwatch.py` | Additions | Stricter |
 
-One more change had no second reader. `test_large_rounds.py` demands that every member computes, and it failed once on a busy machine. A member had timed its first round at 323 ms where the others took under 75, so it only voted during a run of 1.2 s. Each batch there now sleeps for 0.1 s, and the assertions are unchanged. The pace still leaves out a member for a difference that small.
+One more change was read only later, below. `test_large_rounds.py` demands that every member computes, and it failed once on a busy machine. A member had timed its first round at 323 ms where the others took under 75, so it only voted during a run of 1.2 s. Each batch there now sleeps for 0.1 s, and the assertions are unchanged. The pace still leaves out a member for a difference that small.
+
+### The last readings of format 7
+
+Somebody who made none of these changes read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_large_rounds.py` | Each batch sleeps for 0.1 s | **Accepted, as strict.** The old test was wrong. It demanded that every member computes, but the pace rightly leaves out one of four members that seems four times slower. The assertions are unchanged, and none is about speed. The old form passed 6 of 6 times on an overloaded machine, so the sleep hides no regular failure. A peer that times its first batch badly can still lose its work for a short run |
+| `scripts/test-stages` | 10 workers for real tests on 32 cores, in place of 16 | **Accepted, but it mends nothing.** No test's limit, workload or seed changed, and the three tests that had failed were mended one by one. With fewer workers, other tests that assume a speed will show more rarely. The fault tests therefore no longer get their load from the suite, but only from `tests/promises/everything.py` |

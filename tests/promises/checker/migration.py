@@ -5,11 +5,11 @@ import time
 from pathlib import Path
 from signal import SIGTERM
 
-from checker.hosts import Host, Site, until
+from checker.hosts import Site, until
 from checker.occasions import WAYS, Load, together
-from checker.swarm import toml
+from checker.swarm import PATIENCE_S, toml
 
-EARLIER_STEPS, INTERRUPTIONS = 40, 4
+EARLIER_STEPS = 40
 
 
 class MigratedLoad(Load):
@@ -39,7 +39,7 @@ class MigratedLoad(Load):
         site.note("migrating", **last)
         for host in site.hosts:
             host.release = None
-        line = self._migrate()
+        line = self._migrated_line()
         for host in site.hosts:
             host.note("migrated", **host.exported())
         self.organizer.start()
@@ -59,19 +59,13 @@ class MigratedLoad(Load):
         together(*(lambda host=host: host.stop(SIGTERM) for host in site.hosts))
         return self.organizer.exported()
 
-    def _migrate(self) -> str:
-        """The command is killed again and again, each time with a power cut. Returns the new run's line."""
-        self._organize("verify")
-        began = time.monotonic()
-        self._organize("verify")  # It takes about as long as a migration.
-        seconds = time.monotonic() - began
-        for _ in range(INTERRUPTIONS):
-            _interrupt(self.organizer, self.draw.uniform(0.5, 1.2) * seconds)
+    def _migrated_line(self) -> str:
+        """The command is killed later each time, until it ends. The power is cut after each attempt."""
+        host, seconds, is_killed = self.organizer, self.draw.uniform(0.4, 0.6), True
+        while is_killed and seconds < PATIENCE_S:
+            host.note("fault", kind="migration")
+            is_killed = bool(host.command("migrate", seconds=seconds).returncode)
+            host.note("moment", kind="migration", met=is_killed)
+            host.cut_power()
+            seconds *= 1.2
         return re.search(r"swarmgrad join (\S{40,})", self._organize("migrate"))[1]
-
-
-def _interrupt(host: Host, seconds: float) -> None:
-    host.note("fault", kind="migration")
-    result = host.command("migrate", seconds=seconds)
-    host.note("moment", kind="migration", met=result.returncode != 0)
-    host.cut_power()

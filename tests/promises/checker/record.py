@@ -53,7 +53,7 @@ class Record:
 
     def _answers(self) -> list[Verdict]:
         on_disk, export, verify, status = map(Verdict, ("on-disk", "export", "verify", "status"))
-        hashes = self.everybody.hashes
+        hashes = self.everybody.hashes | {note["step"]: note["digest"] for note in self.of("migrating")}
         for note in self.of("export"):
             on_disk.expect(note.get("step", 0) >= note["applied"], str(note))
             # The last step may be saved although the load ended before anybody had applied it.
