@@ -118,6 +118,10 @@ def test_a_csv_file_gives_its_text_column(read, name, saved):
     assert read(saved, None, name) == ['One, "two"\nthree', "NA"]
 
 
+def test_a_csv_file_of_one_column_needs_no_quotes_around_commas(read):
+    assert read("Text\nOne, two; three\nfour,\n", None, "a.csv") == ["One, two; three", "four,"]
+
+
 def test_the_field_names_another_column(read):
     assert read("id,Review\n1,good\n", "Review", "a.csv") == ["good"]
 
@@ -129,6 +133,7 @@ def test_the_field_names_another_column(read):
         ('id,text\n1,"a\nb"\n2,one, two\n', "line 4 of .* has 3 cells"),
         ("id,text\n1\n", "line 2 of .* has 1 cell"),
         ('id,text\n1,a\n2,"cut\nshort', "line 3 of .* is not CSV"),
+        ("# Exported today\n# By me\nid,text\n1,a\n", "begins with '# Exported today': delete any lines"),
         ("text,text\na,b\n", "two columns named 'text'"),
     ],
 )

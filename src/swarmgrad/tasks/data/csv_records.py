@@ -7,12 +7,14 @@ from typing import IO
 
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.data.json_records import MAX_RECORD_CHARACTERS
-from swarmgrad.tasks.data.layouts import Field
+from swarmgrad.tasks.data.layouts import CONVERSATIONS, Field
 from swarmgrad.tasks.data.records import Record
 from swarmgrad.tasks.sources import count
 
 _SEPARATORS = ",;\t|"
 """Spreadsheets write the others in many countries."""
+_NO_SEPARATOR = "\x1f"
+"""For a file of one column. A spreadsheet that would write semicolons puts no quotes around its commas."""
 
 
 def csv_records(file: IO[str], name: str, separator: str, field: Field) -> Iterator[Record]:
@@ -24,6 +26,9 @@ def csv_records(file: IO[str], name: str, separator: str, field: Field) -> Itera
     if "\0" in first:
         raise UnicodeDecodeError("utf-8", b"", 0, 0, "it has null bytes")
     separator = max(separator + _SEPARATORS, key=first.count)
+    if separator not in first:
+        _check_only_column(first.strip('" \n'), name, field)
+        separator = _NO_SEPARATOR
     spaced = f"{separator} " in first
     rows = csv.reader(chain([first], file), delimiter=separator, skipinitialspace=spaced, strict=True)
     start = skipped + 1
@@ -45,6 +50,16 @@ def csv_records(file: IO[str], name: str, separator: str, field: Field) -> Itera
             f"line {start} of {name} is not CSV ({error}): "
             "put quotes around a cell that holds any, and double those inside it"
         ) from error
+
+
+def _check_only_column(header: str, name: str, field: Field) -> None:
+    """A title above a table must not pass for the name of its only column."""
+    known = [field] if isinstance(field, str) else field or ("text", "content", *CONVERSATIONS)
+    if header and header.lower() not in map(str.lower, known):
+        raise UserError(
+            f"{name} begins with {header!r:.60}: delete any lines above the row that names the columns. "
+            "If that is the name of its only column, set the task's `field` to it"
+        )
 
 
 def _columns(header: list[str], name: str, field: Field) -> list[str]:
