@@ -43,3 +43,16 @@ def test_plain_pytorch_is_timed_with_its_own_loss(founder, story, monkeypatch):
         way()
     task.loss(initial)
     assert len(asked) == len(ways) > 0
+
+
+def test_plain_pytorch_is_timed_in_bfloat16_where_the_processor_has_it(founder, story, monkeypatch):
+    """In float32 alone it would seem slower than it is, and a swarm would seem worth more."""
+    task, types = founder.task("text", story, width=32, layers=1), set()
+    initial, linear = task.initial(), torch.nn.Linear.forward
+    monkeypatch.setattr(torch.cpu, "_is_avx512_bf16_supported", lambda: True)
+    monkeypatch.setattr(
+        torch.nn.Linear, "forward", lambda *given: types.add((y := linear(*given)).dtype) or y
+    )
+    for way in task.ordinary_gradients(initial, bytes(32), 1.0):
+        way()
+    assert types == {torch.float32, torch.bfloat16}

@@ -31,6 +31,14 @@ def autocast_to_float32() -> Iterator[None]:
         autocast.__enter__ = enter
 
 
+@contextmanager
+def in_bfloat16(device: torch.device) -> Iterator[None]:
+    """Autocast that does narrow, even within `autocast_to_float32`. It is for timing plain PyTorch."""
+    with torch.autocast(device.type):
+        torch.set_autocast_dtype(device.type, torch.bfloat16)
+        yield
+
+
 def _narrows(device: str) -> bool:
     return torch.is_autocast_enabled(device) and torch.get_autocast_dtype(device) != torch.float32
 

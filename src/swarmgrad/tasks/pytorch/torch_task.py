@@ -36,7 +36,7 @@ from swarmgrad.tasks.pytorch.accuracy import (
 from swarmgrad.tasks.pytorch.device_memory import Footprint
 from swarmgrad.tasks.pytorch.experts import kinds_of_hidden
 from swarmgrad.tasks.pytorch.float64 import is_widening, widening
-from swarmgrad.tasks.pytorch.half_precision import autocast_to_float32, refuse_half_precision
+from swarmgrad.tasks.pytorch.half_precision import autocast_to_float32, in_bfloat16, refuse_half_precision
 from swarmgrad.tasks.pytorch.stale_views import FirstMemory, filled
 from swarmgrad.tasks.pytorch.torch_random import seeded
 from swarmgrad.tasks.pytorch.torch_roles import find_roles, is_fused_zero_point
@@ -259,7 +259,7 @@ class TorchTask(Task, Generic[Model]):
     def ordinary_gradients(self, parameters: Vector, seed: bytes, share: float) -> list[Callable[[], None]]:
         def compute(*, bfloat16: bool) -> None:
             out = list(self._views(self._output.zero_()).values())
-            arithmetic = torch.autocast(self.device.type, torch.bfloat16, bfloat16)
+            arithmetic = in_bfloat16(self.device) if bfloat16 else nullcontext()
             self._add_passes(self._on_device(parameters), seed, share, out, arithmetic)
 
         # Without its own instructions bfloat16 can take fifty times as long.
