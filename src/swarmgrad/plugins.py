@@ -21,6 +21,16 @@ HASH_BYTES = len(derive("task code"))
 LIBRARIES = sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages()
 
 
+class MissingPlugin(UserError):
+    def __init__(self, module: str) -> None:
+        # The organizer chose this name, and may own a package that has it. So nobody is told to install it.
+        super().__init__(
+            f"the module {module} is not installed. Its code could read and change all your files: "
+            "if you trust the run's organizer, get it from them and add it to PYTHONPATH"
+        )
+        self.module = module
+
+
 @dataclass(frozen=True)
 class Plugins:
     """One kind of function that a run file may name."""
@@ -167,11 +177,7 @@ def _sources_on_the_way_to(module: str, noun: str) -> list[Path]:
         folders = specs[-1].submodule_search_locations if specs[-1] else None
         specs.append(PathFinder.find_spec(part, list(folders or ())))
     if specs[-1] is None:
-        # The organizer chose this name, and may own a package that has it. So nobody is told to install it.
-        raise UserError(
-            f"the module {module} is not installed. Its code could read and change all your files: "
-            "if you trust the run's organizer, get it from them and add it to PYTHONPATH"
-        )
+        raise MissingPlugin(module)
     if _source(specs[-1]) is None:
         raise UserError(f"the module {module} has no Python source, so it cannot hold a {noun}")
     return [source for spec in specs if spec and (source := _source(spec))]

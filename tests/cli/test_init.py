@@ -4,6 +4,7 @@ import queue
 import re
 import textwrap
 from pathlib import Path
+from threading import current_thread
 from types import SimpleNamespace
 
 import pytest
@@ -22,6 +23,7 @@ from swarmgrad.node.setup.invitations import check_admission, new_secret, read_i
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
 from swarmgrad.protocol.types.run import Rules, Workload
 from swarmgrad.tasks.registry import load_task
+from swarmgrad.tasks.twin import Twin
 
 RUN = 'name = "bowl"\nsteps = 10\n[task]\nname = "synthetic"\nfloats = 100\n'
 
@@ -300,3 +302,24 @@ def test_calibration_says_how_much_time_is_left(monkeypatch):
         estimate.tell("a gradient")
         estimate.progress(share)
     assert told == ["a gradient", "a gradient (about 0:03:00 left)"]
+
+
+def test_an_organizer_whose_module_is_missing_is_not_sent_to_the_organizer(init):
+    said = init(RUN.replace("synthetic", "absent:make"), fails=True)
+    assert "add its folder to PYTHONPATH" in said and "organizer" not in said
+
+
+@pytest.mark.parametrize(("quick_seconds", "forecasts"), [(3, 1), (0, 2)])
+def test_a_small_model_is_timed_before_its_only_forecast(
+    cli, init, tmp_path, monkeypatch, quick_seconds, forecasts
+):
+    """Either way, one second process repeats a gradient."""
+    pytest.importorskip("torch")
+    asked, ask = [], Twin._ask
+    monkeypatch.setattr(founding, "QUICK_SECONDS", quick_seconds)
+    monkeypatch.setattr(Twin, "_ask", lambda *given: asked.append(current_thread()) or ask(*given))
+    said = init('name = "n"\nsteps = 10\n[task]\nname = "text"\nwidth = 16\nlayers = 1\n')
+    assert said.count("a step takes") == forecasts and said.count("was timed here") == 1
+    assert [thread is current_thread() for thread in asked] == [not quick_seconds]
+    assert "hardly any upload" in said
+    assert ("was timed here" in cli("init", tmp_path / "run.toml", "--dry-run")) == bool(quick_seconds)

@@ -195,3 +195,13 @@ def test_a_model_that_magnifies_exact_rounding_cannot_found_an_exact_run(founder
     founders = [member_of(Identity(bytes(32)), "127.0.0.1:1")]
     with pytest.raises(Inexact, match="magnifies their rounding"):
         found(Charter("n", 1, 10, spec, OptimizerSpec()), founder.folder, founders)
+
+
+@pytest.mark.parametrize("folder", ["gpt2", "llama"], indirect=True)
+def test_a_model_that_is_about_to_be_filled_draws_no_weights(founder, folder, story):
+    """That would take most of the time of each build."""
+    from swarmgrad.tasks.builtin.hf_model import build_model
+
+    task = founder.task("hf", story, model=str(folder), context=16)
+    built = build_model(task._files, task._manifest.tensor_bytes)
+    assert not any(weight.any() for weight in built.parameters() if weight.ndim > 1)

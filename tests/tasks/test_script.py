@@ -252,3 +252,8 @@ def test_a_script_may_set_its_start_method_at_its_top_level(founder, install, pr
         assert multiprocessing.get_start_method() == "spawn"
     finally:
         multiprocessing.set_start_method(before, force=True)
+
+
+def test_a_build_that_reads_the_founders_own_copy_of_the_data_is_refused(prepare, tmp_path):
+    with pytest.raises(UserError, match=r"reads .*3\.txt in its place .* under `setup.folder`"):
+        prepare(folder=f"open({str(tmp_path / 'numbers/3.txt')!r}).close() or setup.folder / 'numbers'")

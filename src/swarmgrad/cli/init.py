@@ -91,7 +91,7 @@ def run(arguments: Namespace) -> None:
     if old and home.path.resolve() == old.path:
         home = old
     marks.check_room()
-    stopwatch = Stopwatch()
+    stopwatch, previewed = Stopwatch(), Stopwatch()
     with nullcontext() if home == old else vacant(home):
         settings = _with_address(old.settings() if old else Settings(), arguments)
         settings = replace(settings, device=arguments.device or settings.device)
@@ -101,7 +101,12 @@ def run(arguments: Namespace) -> None:
         else:
             start_early(RunFile(arguments.file).task_name())
             charter = _charter(arguments, home, settings)
-            charter = dataclasses.replace(charter, preview=partial(_preview, charter))
+
+            def preview(planned: Run) -> None:
+                previewed.seconds = stopwatch.seconds
+                _preview(charter, planned, stopwatch)
+
+            charter = dataclasses.replace(charter, preview=preview)
             founders = [member_of(home.create_identity(), settings.address)]
             with stages() as tell:
                 founded, initial = found(charter, home.shards, founders, tell=tell, stopwatch=stopwatch)
@@ -111,11 +116,8 @@ def run(arguments: Namespace) -> None:
     say(f"Founded {founded.name!r} ({home.run_blob().digest.hex()[:12]}) in {home.path}.")
     if old:
         _describe_steps(founded)
-    if old or stopwatch.seconds:
-        heading = "Expected" if old else "With the gradient that was timed here, expected"
-        _foretell(
-            heading, founded, Forecast.of(founded, charter.expected.measured(stopwatch), charter.network)
-        )
+    if old or stopwatch.seconds != previewed.seconds:
+        _foretell(charter, founded, stopwatch)
     _describe_arithmetic(founded.task)
     _describe_needs(founded, charter)
     return _describe_next_steps(founded, home, settings)
@@ -130,9 +132,9 @@ def _try_out(arguments: Namespace) -> None:
         home = Home(Path(folder))
         charter = _charter(arguments, home, settings)
         with stages() as tell:
-            planned = outline(charter, home.shards, tell)
+            planned = outline(charter, home.shards, tell, stopwatch := Stopwatch())
     check_statistics(planned)
-    _preview(charter, planned)
+    _preview(charter, planned, stopwatch)
     _describe_needs(planned, charter)
     say("Nothing was founded, and the task has not been tested yet. Without --dry-run, `init` does both.")
 
@@ -194,9 +196,9 @@ def _charter(
     )
 
 
-def _preview(charter: Charter, planned: Run) -> None:
+def _preview(charter: Charter, planned: Run, stopwatch: Stopwatch) -> None:
     _describe_steps(planned)
-    _foretell("Expected", planned, Forecast.of(planned, charter.expected, charter.network))
+    _foretell(charter, planned, stopwatch)
 
 
 def _describe_steps(planned: Run) -> None:
@@ -208,17 +210,17 @@ def _describe_steps(planned: Run) -> None:
         say(f"A crew computes each round of {task.local_steps} local steps of {OPTIMIZERS[local.name]}.")
 
 
-def _foretell(heading: str, planned: Run, forecast: Forecast) -> None:
+def _foretell(charter: Charter, planned: Run, stopwatch: Stopwatch) -> None:
+    heading = "With the gradient that was timed here, expected" if stopwatch.seconds else "Expected"
+    forecast = Forecast.of(planned, charter.expected.measured(stopwatch), charter.network)
     steps, gradient = planned.steps - planned.start, forecast.gradient_seconds
     length, precision = planned.task.local_steps, planned.precision
     step, upload = forecast.step_seconds(length, precision), forecast.upload_bytes(length, precision)
     swarm = f"{forecast.peers:,} peers in {count(forecast.crews, 'crew')}, with {forecast.mbit:g} Mbit/s up"
     computing = f"{duration(gradient)} for a gradient" if gradient else "without the time for gradients"
     say(f"{heading} for {swarm}, and {computing}:")
-    say(
-        f"a step takes {duration(step)} and about {capacity.amount(upload)} of upload, "
-        f"and the run {duration(steps * step)}."
-    )
+    sent = f"about {capacity.amount(upload)} of upload" if upload else "hardly any upload"
+    say(f"a step takes {duration(step)} and {sent}, and the run {duration(steps * step)}.")
     if (counted := forecast.counted_batches(length)) < (full := planned.rules.workload.step_batches):
         say(f"These crews fill only {counted:,} of a step's {full:,} places: lower step_batches.")
     if gradient:

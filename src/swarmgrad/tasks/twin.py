@@ -5,7 +5,8 @@ import os
 import subprocess
 import sys
 from collections.abc import Mapping
-from dataclasses import dataclass
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
@@ -18,7 +19,7 @@ from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import Vector
 from swarmgrad.tasks.custom.configuration import add_names
 from swarmgrad.tasks.custom.outside import zone_with_another_date
-from swarmgrad.tasks.sketch import Sketch, Summary
+from swarmgrad.tasks.sketch import Sketch, Summary, vector_digest
 from swarmgrad.tasks.survey import Survey
 
 _SIMD = np.show_config("dicts")["SIMD Extensions"]
@@ -74,11 +75,29 @@ class Twin:
     """By default, one more than the founder takes."""
     device: str = "cpu"
     working_folder: Path | None = None
+    _begun: dict[tuple[object, ...], Future[tuple[Summary, Survey]]] = field(default_factory=dict)
+
+    def begin_repeat(self, parameters: Vector, batch: bytes) -> None:
+        """Let the usual `repeat` of a built-in task run beside the founder's own work.
+
+        Both processes then hold a batch's activations at once, so this is only for small models.
+        """
+        pool, usual = ThreadPoolExecutor(1), (batch, 0, True, True)
+        self._begun[vector_digest(parameters), *usual] = pool.submit(self._repeat, parameters, *usual)
+        pool.shutdown(wait=False)
 
     def repeat(
         self, parameters: Vector, batch: bytes, surveyed: int, *, abroad: bool = True, old: bool = True
     ) -> tuple[Summary, Survey]:
         """A gradient and a survey. `abroad` is in another time zone, `old` on such a processor."""
+        asked = batch, surveyed, abroad, old
+        if self._begun and (begun := self._begun.pop((vector_digest(parameters), *asked), None)):
+            return begun.result()
+        return self._repeat(parameters, *asked)
+
+    def _repeat(
+        self, parameters: Vector, batch: bytes, surveyed: int, abroad: bool, old: bool
+    ) -> tuple[Summary, Survey]:
         zone = {"TZ": zone_with_another_date()} if abroad and not self.spec.lenient else {}
         sketch, digest, (count, examples), names = self._ask(
             "repeat", parameters, [batch, surveyed, self.spec.name], (OLD_PROCESSOR if old else {}) | zone

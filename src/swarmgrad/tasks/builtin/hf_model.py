@@ -144,11 +144,13 @@ def keep_weights_still(model: PreTrainedModel) -> None:
 class _WithoutRandomWeights(TorchFunctionMode):
     """Drawing weights takes most of a build's time, and only one thread. Buffers are made as usual."""
 
-    DRAWS = nn.init.normal_, nn.init.uniform_, nn.init.kaiming_uniform_, Tensor.normal_, Tensor.uniform_
+    DRAWS = "normal_", "uniform_", "kaiming_uniform_"
+    """By name, since transformers puts wrappers in place of torch's functions while it builds."""
 
     def __torch_function__(self, func: Any, types: object, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
-        if func in self.DRAWS and isinstance(weight := args[0] if args else kwargs["tensor"], nn.Parameter):
+        is_draw = getattr(func, "__name__", "") in self.DRAWS
+        if is_draw and isinstance(weight := args[0] if args else kwargs["tensor"], nn.Parameter):
             weight.detach().zero_()
             return weight
         return func(*args, **kwargs)

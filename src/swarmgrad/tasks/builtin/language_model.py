@@ -131,7 +131,7 @@ class LanguageModelTask(TorchTask[Model]):
             with suppress(Exception):  # A peer that continues a run may lack some batches.
                 windows = self._corpus.batch(seed, math.ceil(self._sizes.batch * share))
                 lengths[seed, share] = _lengths(windows).max()
-        extremes = (pick(lengths, key=lengths.__getitem__, default=first) for pick in (min, max))
+        extremes = dict.fromkeys(pick(lengths, key=lengths.__getitem__, default=first) for pick in (min, max))
 
         def held_out() -> float:
             windows = self._held_out_windows()

@@ -63,6 +63,11 @@ def names_read(task: str) -> list[bytes]:
     return sorted(_ELSEWHERE[task] | {_tag(path) for path in _READ[task] if path.suffix != ".py"})
 
 
+def paths_read(task: str) -> list[Path]:
+    """The files outside the run's own data that the task has read in this process."""
+    return list(_READ[task])
+
+
 def add_names(task: str, names: Iterable[bytes]) -> None:
     """Of a later process, which reads the caches and checkpoints that this one has only written."""
     _ELSEWHERE[task].update(names)

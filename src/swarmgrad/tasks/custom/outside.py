@@ -124,7 +124,8 @@ def watched(call: Call) -> Iterator[None]:
         yield
     if call.strays:
         raise HiddenState(
-            f"the task reads {call.strays[0]!r}, which may differ between peers: name it under `data`"
+            f"the task reads {call.strays[0]!r}, which may differ between peers: name it under `data`, "
+            "and read it through `setup`"
         )
 
 
