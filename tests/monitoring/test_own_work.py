@@ -75,6 +75,11 @@ def test_each_other_reason_not_to_train_has_its_words():
     busy = [work.crew for work in swarm.view.state.training.current.works]
     spare = next(crew[0] for crew in swarm.view.crews if crew not in busy)
     assert idleness(swarm, spare) == "this step has fewer batches than there are crews"
+    training = swarm.view.state.training
+    ring = replace(training.current.ring, members=tuple(set(range(8)) - {spare}))
+    for allowance, words in (1, "waits for the next draw"), (0, "quickest with the other members"):
+        training.current = replace(training.current, ring=replace(ring, allowance=allowance))
+        assert words in idleness(swarm, spare)
     workers.scores[spare] = 2
     assert "has missed several deadlines" in idleness(swarm, spare)
     workers.notices[spare] = Notice(tries, tries + 32, 1)

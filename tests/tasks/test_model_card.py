@@ -19,7 +19,8 @@ def test_a_card_has_the_runs_facts_and_the_command_that_checks_them(tmp_path):
     assert (card.data.library_name, card.data.base_model) == ("peft", "some/base")
     for fact in "ab" * 32, "cd" * 32, "1.23, from 3.5", "swarmgrad verify", "again --step 1200":
         assert fact in card.text
-    assert "| 1 | `Ada` | 2,000 |\n| 0 |  | 3 |\n" in card.text and "Idle" not in card.text
+    assert "| 1 | `Ada` | 2,000 |\n| 0 | no name given | 3 |\n" in card.text and "Idle" not in card.text
+    assert "each of them is credited" in card.text
 
 
 def test_names_stay_in_their_cells_and_a_long_list_is_summed_up(tmp_path):

@@ -53,7 +53,9 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
         rate = forecast.upload_bytes(task.local_steps, run.precision) / run.step_seconds
         daily = min(rate, 125_000 * (settings.upload_mbit or rate)) * seconds
         limit = settings.monthly_upload_bytes
-        traffic = f"about {amount(min(daily, limit or daily))} in {period}"
+        traffic = (
+            f"about {amount(min(daily, limit or daily))} in {period}" if daily else "only small messages"
+        )
         yield "Download", f"{first}, and then {'at most ' * settings.watching}{traffic}"
         if not settings.watching:
             yield "Upload", f"{traffic}, and whatever newcomers fetch from this peer"

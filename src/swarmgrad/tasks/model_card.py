@@ -76,10 +76,11 @@ class ModelCard:
         working.sort(key=lambda each: (-each.batches, each.number))
         yield from ("", "## Contributors", "")
         yield f"The run's ledger credits this work up to step {self.credited_step:,}."
+        yield "All members of a crew compute the same batches, and each of them is credited with those."
         yield "Members chose their own names."
         yield from ("", "| Member | Name | Batches trained on |", "|---|---|---|")
         for number, name, batches in working[:MOST_LISTED]:
-            yield f"| {number} | {_code(name)} | {batches:,.0f} |"
+            yield f"| {number} | {_code(name) or 'no name given'} | {batches:,.0f} |"
         if rest := working[MOST_LISTED:]:
             yield f"| {len(rest):,} more | | {sum(each.batches for each in rest):,.0f} |"
 

@@ -43,6 +43,8 @@ def why_idle(view: View, member: PeerId) -> str:
         own, allowed = duration(batch_ms / 1000), duration(attempt.ring.pace_ms / 1000)
         return f"{TOO_SLOW}: a batch takes it {own}, and the crews allow {allowed}"
     if member not in attempt.ring.places:
+        if not attempt.ring.allowance:  # Such a ring is chosen anew for each step.
+            return "the step is quickest with the other members alone"
         return "it came after the crews were last drawn, and waits for the next draw, which can take an hour"
     if any(member in crew for crew in attempt.crews):
         return "this step has fewer batches than there are crews"
