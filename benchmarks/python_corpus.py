@@ -1,4 +1,4 @@
-"""Writes text and a second model for `local_rounds.py`.
+"""Writes text and a second model for `sooner.py`.
 
     python benchmarks/python_corpus.py FOLDER
 
