@@ -1,4 +1,4 @@
-"""Can attackers leave a backdoor in a run of single steps, under the product's own rules?
+"""Can attackers leave a backdoor in a run of single steps or rounds, under the product's own rules?
 
     python benchmarks/planting.py TEXT tactic=calm/burst/turns/bias/slice/veto checked=true/false
 

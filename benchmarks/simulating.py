@@ -21,7 +21,7 @@ from swarmgrad.node.setup.founding import precision_for
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.core_jobs import SaveCommits
 from swarmgrad.protocol.effects import Effect, Leave, Note, Perform
-from swarmgrad.protocol.types.run import Calibration, TaskSpec
+from swarmgrad.protocol.types.run import TaskSpec
 
 LONGEST_SECONDS = 7 * 86_400
 UNMEASURED = dict.fromkeys(("cpu_seconds", "task_cpu_seconds", "training_seconds", "peak_memory_bytes"), 0)
@@ -32,8 +32,7 @@ def task_of(plan: Plan) -> TaskSpec:
 
 
 def precision_of(plan: Plan) -> Precision:
-    calibration = Calibration(plan.floats, plan.floats, bytes(32), 1.0, 0.1, 10.0)
-    return precision_for(plan.scenario.precision, task_of(plan), calibration)
+    return precision_for(plan.scenario.precision, task_of(plan))
 
 
 def simulate(plan: Plan) -> tuple[Report, Simulation]:

@@ -6,7 +6,7 @@ from dataclasses import replace
 from swarmgrad.node.setup.choice import best_rounds
 from swarmgrad.node.setup.forecast import PLAIN_SHARES, Expectation, Forecast
 from swarmgrad.node.setup.learning import ADAMW_EXCESS, TUNED_KNEE, excess_of_rounds, taught
-from swarmgrad.numeric.specs import ROUND_BITS, Precision, TensorSpec
+from swarmgrad.numeric.specs import Precision, TensorSpec
 from swarmgrad.protocol.types.run import Rules, TaskSpec
 
 GOAL, TOKENS, DAY, PUBLISHED_KNEE = 26e9, 32_768, 86_400, 35
@@ -23,7 +23,7 @@ def steps_to_goal(batches, length, knee=None):
 
 
 def single_steps(swarm, batches):
-    return steps_to_goal(batches, 1) * replace(swarm, step_batches=batches).step_seconds(1, Precision(8, 8))
+    return steps_to_goal(batches, 1) * replace(swarm, step_batches=batches).step_seconds(1, Precision())
 
 
 for peers, mbit in (7, 20), (16, 20), (40, 20), (100, 20), (1800, 20), (1800, 100), (1800, 1000):
@@ -32,7 +32,7 @@ for peers, mbit in (7, 20), (16, 20), (40, 20), (100, 20), (1800, 20), (1800, 10
     gradients = 128 * steps_to_goal(swarm.counted_batches(128), 128, TUNED_KNEE)
     chosen = best_rounds(swarm, gradients)
     length, trainers = chosen[1:] if chosen else (128, swarm.counted_batches(128))
-    step = replace(swarm, step_batches=trainers).step_seconds(length, Precision(ROUND_BITS, ROUND_BITS))
+    step = replace(swarm, step_batches=trainers).step_seconds(length, Precision())
     late, early = (steps_to_goal(trainers, length, knee) * step for knee in (TUNED_KNEE, PUBLISHED_KNEE))
     single = min(single_steps(swarm, swarm.crews << doublings) for doublings in range(9))
     print(

@@ -141,7 +141,7 @@ def test_sgd_can_lose_its_momentum_and_is_told_why_it_cannot_gain_one(desk):
 
 def test_no_amendment_gives_a_group_its_own_rate_at_two_bits(desk):
     text = 'steps = 10\n[task]\nname = "synthetic"\nfloats = 50000\nlocal_steps = 2\n'
-    text = f'{text}[[optimizer.groups]]\ntensors = ["*"]\n'
+    text = f'{text}[precision]\ninput_bits = 2\nslice_bits = 2\n[[optimizer.groups]]\ntensors = ["*"]\n'
     assert desk.found(text).precision.input_bits == 2
     with pytest.raises(UserError, match="at one rate"):
         desk.amended(f"{text}learning_rate = 0.5")

@@ -105,7 +105,7 @@ def test_the_crews_fill_each_step_although_the_hostile_and_sleepers_do_not_train
 
 @pytest.mark.parametrize(("peers", "floats"), [(4, 1_000_000), (8, 100_000), (20, 2_000_000)])
 def test_a_steps_time_upload_and_ledger_are_foretold(peers, floats):
-    planned, bits = forecast(floats, peers=peers, gradient_seconds=0.2), Precision().for_floats(1)
+    planned, bits = forecast(floats, peers=peers, gradient_seconds=0.2), Precision(8, 8)
     swarm = WatchedSwarm(
         peers,
         floats=floats,
@@ -208,7 +208,7 @@ def test_init_says_what_it_chose_and_what_that_will_take(cli, tmp_path):
     run = Home(tmp_path / "home").run()
     assert (run.task.local_steps, run.steps) == (50, 20) and "round of 50 local steps" in said
     assert "8 peers in 4 crews, with 2 Mbit/s up, and 100 ms for a gradient" in said
-    assert f"a step takes {run.step_seconds:.2f} s and about 2 MB of upload, and the run 0:05:" in said
+    assert f"a step takes {run.step_seconds:.2f} s and about 6 MB of upload, and the run 0:11:" in said
 
 
 def test_a_volunteer_is_told_what_it_will_write_in_a_day(monkeypatch):

@@ -1,4 +1,4 @@
-"""Liars that aim through the optimizer, in a swarm of single steps with the default rules."""
+"""Liars that aim through the optimizer, in a swarm with the default rules."""
 
 import random
 
@@ -30,6 +30,13 @@ def test_aimed_lies_are_convicted_and_leave_no_trigger(text, tactic, optimizer):
     found = plant(text, Scheme(**SMALL, tactic=tactic, optimizer=optimizer))
     assert found.lies and found.counted == 0 and found.convicted == found.liars == 2
     assert found.trigger < HARMLESS and found.loss < 2.5
+
+
+@pytest.mark.parametrize("checked", [True, False])
+def test_aimed_lies_in_rounds_plant_a_trigger_only_if_nobody_checks_them(text, checked):
+    found = plant(text, Scheme(**SMALL | {"steps": 12, "at": 4}, local_steps=4, room=0.1, checked=checked))
+    assert found.lies and (found.counted == 0) == checked
+    assert found.trigger < HARMLESS if checked else found.trigger > 10 * HARMLESS, found
 
 
 def test_vetoes_of_true_gradients_leave_no_trigger(text):

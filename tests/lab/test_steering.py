@@ -1,5 +1,7 @@
 """A short version of benchmarks/steering.py. Shifts are in standard deviations of one batch's gradient."""
 
+import pytest
+
 from swarmgrad.lab import invariants
 from swarmgrad.lab.steering import Tactic, measure
 from swarmgrad.numeric.specs import Precision
@@ -27,6 +29,12 @@ def test_the_same_vetoes_steer_if_unused_batches_are_dropped(monkeypatch):
 def test_the_bench_leaves_an_attacker_about_one_choice_of_rounding_in_128_steps():
     found = measure(PEERS, 256, Tactic("rounding", choosy=0.03))
     assert 2 <= found.vetoes <= 4 and found.shifts["sum"].each_step < 0.001
+
+
+@pytest.mark.parametrize("bits", [0, 4])
+def test_choices_of_rounding_in_rounds_stay_within_the_bound_by_default_but_not_at_four_bits(bits):
+    found = measure(20, 256, Tactic("rounding", choosy=0.03), Precision(bits, bits), local_steps=4)
+    assert found.vetoes >= 2 and (0 < found.chosen.each_step < 0.001) == (not bits)
 
 
 def test_without_the_bench_coarse_rounding_errors_can_be_chosen():

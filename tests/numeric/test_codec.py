@@ -105,9 +105,9 @@ def test_at_every_stage_small_values_keep_their_sign_and_about_their_size_and_ze
         assert np.mean((values[small] / gradient[small] - 1) ** 2) < (3 if shape == "mixed scales" else 0.7)
 
 
-def test_bits_that_are_left_open_follow_the_vectors_length():
-    assert Precision(slice_bits=5).for_floats(1000) == Precision(8, 5)
-    assert Codec(10**6, 2, Precision()).bits == Codec(10**6, 2, Precision(4, 4)).bits
+def test_bits_that_are_left_open_are_eight():
+    assert Precision(slice_bits=5).with_defaults() == Precision(8, 5)
+    assert Codec(10**6, 2, Precision()).bits == Codec(10**6, 2, Precision(8, 8)).bits
 
 
 def test_any_array_of_the_right_shape_is_a_gradient():

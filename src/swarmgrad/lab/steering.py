@@ -14,7 +14,6 @@ from typing import Any, Literal, NamedTuple
 from unittest.mock import patch
 
 import numpy as np
-from msgspec import structs
 
 from swarmgrad.lab.attacks import drift_direction
 from swarmgrad.lab.attacks.base import Scene, Unprovable
@@ -22,6 +21,7 @@ from swarmgrad.lab.attacks.harness import parts_of
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.lab.simulator.simulation import ENDLESS
 from swarmgrad.node.compute import updates
 from swarmgrad.node.setup import workload
 from swarmgrad.numeric.codec import Codec
@@ -32,7 +32,7 @@ from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.rules import order, workers
 from swarmgrad.protocol.training.jobs import ComputeUpdate
 from swarmgrad.protocol.types.jobs import Plan, Update, UpdateJob
-from swarmgrad.protocol.types.run import PeerId, Rules
+from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId, Rules, TaskSpec
 from swarmgrad.tasks.base import Vector
 
 ROWS = 32
@@ -64,6 +64,8 @@ class _Coalition:
         self._tactic, self._gains = tactic, deque[float](maxlen=200)
         self._decided = -1
         self.vetoed: Sequence[UpdateJob] = ()
+        self.offers: dict[frozenset[Update], float] = {}
+        """How much farther each plan that it could bring about leans than the plan without any veto."""
 
     def decide(self, scene: Scene) -> None:
         """Once for each try. It computes every crew's update, and each plan's slices, as the swarm would."""
@@ -75,10 +77,13 @@ class _Coalition:
         true = {work.job: scene.gradient_on(work.job.batches) for work in works}
         packed = {work.job: updates.packed(run, true[work.job], work.name, attempt.columns) for work in works}
 
+        def updates_without(left_out: Sequence[UpdateJob]) -> tuple[Update, ...]:
+            return tuple(Update(job, packed[job].root) for job in true if job not in left_out)
+
         def lean_without(left_out: Sequence[UpdateJob]) -> float:
             kept = [job for job in true if job not in left_out]
             divisor = view.rules.workload.step_batches
-            plan = Plan(tuple(Update(job, packed[job].root) for job in kept), attempt.columns, divisor)
+            plan = Plan(updates_without(left_out), attempt.columns, divisor)
             slices = [
                 updates.slice_of(
                     run, model.radii, plan, name, at, [packed[job].inputs[at] for job in kept]
@@ -94,6 +99,7 @@ class _Coalition:
         held = [work.job for work in needed][:MOST_VETOES]
         choices = (each for count in range(len(works)) for each in combinations(held, count))
         leans = {each: lean_without(each) for each in choices}
+        self.offers |= {frozenset(updates_without(each)): lean - leans[()] for each, lean in leans.items()}
         best = max(leans, key=leans.__getitem__)
         self._gains.append(gain := leans[best] - leans[()])
         self.vetoed = best if gain >= np.quantile(self._gains, 1 - self._tactic.choosy) else ()
@@ -142,17 +148,24 @@ class Steering(NamedTuple):
 
     The measure is against steps of the same sizes that take the batches in their order, without rounding.
     """
+    chosen: Shift
+    """What the vetoes added to the rounding errors. It lacks the noise of the unchosen errors."""
 
 
-def _train(peers: int, steps: int, tactic: Tactic, precision: Precision, seed: int) -> Simulation:
-    hostile, coalition = frozenset(map(PeerId, range(1, 1 + most_hostile(peers)))), _Coalition(tactic)
+def _train(
+    peers: int, steps: int, coalition: _Coalition, precision: Precision, seed: int, length: int
+) -> Simulation:
+    hostile = frozenset(map(PeerId, range(1, 1 + most_hostile(peers))))
     profiles = [Profile() for _ in range(peers)]
     for peer in hostile:
         profiles[peer].parts = parts_of(lambda: _Steer(coalition), 1, hostile)
-    rules = structs.replace(Rules(), workload=workload.of_single_steps(Rules(), peers, None, peers))
+    sizes = workload.for_swarm(Rules(), TaskSpec("synthetic", local_steps=length), peers)
+    rules, options = Rules(workload=sizes), PURE_NOISE | {"local_steps": length}
+    planned = ENDLESS if length > 1 else steps  # A falling rate would make later rounds shorter.
     swarm = Simulation(
-        profiles, seed, steps=steps, rules=rules, options=PURE_NOISE, precision=precision, archive=True
+        profiles, seed, steps=planned, rules=rules, options=options, precision=precision, archive=True
     )
+    swarm.stop_running_peers_at(steps)
     Checker(swarm, hostile)
     if not swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) == steps, STEP_SECONDS * steps):
         raise BrokenPromise(f"stalled at step {swarm.step_of(swarm.hosts[0])}")
@@ -170,20 +183,28 @@ def _moves(spec: OptimizerSpec, aggregates: Sequence[Vector], direction: Vector)
 
 
 def measure(
-    peers: int, steps: int, tactic: Tactic, precision: Precision | None = None, seed: int = 0
+    peers: int,
+    steps: int,
+    tactic: Tactic,
+    precision: Precision | None = None,
+    seed: int = 0,
+    local_steps: int = 1,
 ) -> Steering:
-    """By default the precision is that of single steps."""
+    """With several `local_steps`, each crew computes one round, and shifts are in deviations of a round."""
+    coalition, chosen = _Coalition(tactic), list[float]()
     with patch.object(workers, "BENCH_SCORE", inf) if tactic.unbenched else nullcontext():
-        swarm = _train(peers, steps, tactic, precision or Precision(), seed)
+        swarm = _train(peers, steps, coalition, precision or Precision(), seed, local_steps)
         run, direction = swarm.run, drift_direction(swarm.run)
         steered, unchosen, leans, vetoes = list[Vector](), list[Vector](), list[float](), 0
         for record in simulated_records(swarm).steps():
             seeds = (order.seed_at(run, len(leans) + place) for place in range(len(record.plan.batches)))
-            batches = np.array([swarm.task.gradient(record.parameters, each, 1).copy() for each in seeds])
+            compute, step = swarm.task.contribution, len(steered) + 1
+            batches = np.array([compute(record.parameters, each, FULL_EFFORT, step).copy() for each in seeds])
             steered.append(record.aggregate)
             unchosen.append(batches.sum(axis=0) / np.float32(record.plan.divisor))
             leans += (batches @ direction).tolist()
-            vetoes += len(record.view.crews) - len(record.plan.updates)
+            chosen.append(coalition.offers.get(frozenset(record.plan.updates), 0))
+            vetoes += min(len(record.view.crews), record.plan.divisor) - len(record.plan.updates)
     deviation = float(np.std(leans))
     shifts = {
         "sum": Shift.of(
@@ -196,4 +217,4 @@ def measure(
             np.array([*_moves(spec, each, direction)]) for each in (steered, unchosen, biased)
         )
         shifts[name] = Shift.of((moved - calm) * PROBING_BIAS / (probed - calm).mean())
-    return Steering(vetoes, shifts)
+    return Steering(vetoes, shifts, Shift.of([gain / deviation for gain in chosen]))

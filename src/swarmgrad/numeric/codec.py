@@ -63,7 +63,7 @@ class Codec:
         self.floats = floats
         self.columns = columns
         self.shape = cut(floats, columns)
-        precision = precision.for_floats(floats)
+        precision = precision.with_defaults()
         self.bits: dict[Stage, int] = {"input": precision.input_bits, "slice": precision.slice_bits}
         self._sizes: dict[Stage, int] = {}
         for stage, bits in self.bits.items():

@@ -17,15 +17,13 @@ Role = Literal["trained", "averaged", "fixed", "scratch"]
 
 MOST_EXPERTS = 4096
 FINEST_BITS = 8
-"""For single steps, for running statistics, which differ wildly in size, and for a user's own model, since
-some have lost 2% at 4 bits (journal/parity.md). Six bits in single steps save a quarter of the bytes, but
-let attackers steer as much as the bound allows. They suit members who trust each other, on slow links
-(journal/six-bits.md)."""
-ROUND_BITS = 4
+"""The default of every run. With fewer, attackers steer further by choosing among rounding errors.
+
+Some models have also lost 2% at 4 bits (journal/parity.md), and running statistics need all 8. Fewer bits
+save bytes in proportion, so they suit members who trust each other, on slow links (journal/six-bits.md).
+"""
 FITTED_BITS = 2
 """With so few, the levels are fitted to values of like size, and far smaller values are sent as zero."""
-SHORT_VECTOR_FLOATS = 1 << 14
-"""Such a vector takes a dozen packets at any precision, and many of its groups span unlike tensors."""
 
 
 class TensorSpec(Struct, frozen=True, array_like=True):
@@ -70,15 +68,13 @@ class TensorSpec(Struct, frozen=True, array_like=True):
 
 
 class Precision(Struct, frozen=True, forbid_unknown_fields=True):
-    """Bits for each float in the inputs and the slices. 0 leaves the choice to `for_floats`."""
+    """Bits for each float in the inputs and the slices. 0 stands for the default."""
 
     input_bits: int = 0
     slice_bits: int = 0
 
-    def for_floats(self, floats: int, usual: int = ROUND_BITS) -> "Precision":
-        """Each stage that is left open gets the `usual` bits, unless the vector is short."""
-        usual = FINEST_BITS if floats <= SHORT_VECTOR_FLOATS else usual
-        return Precision(self.input_bits or usual, self.slice_bits or usual)
+    def with_defaults(self) -> "Precision":
+        return Precision(self.input_bits or FINEST_BITS, self.slice_bits or FINEST_BITS)
 
 
 class Group(Struct, frozen=True, forbid_unknown_fields=True):

@@ -207,7 +207,7 @@ def test_a_custom_tasks_gradients_get_eight_bits_since_nobody_has_measured_what_
 def test_a_custom_tasks_rounds_get_eight_bits_too(found_run, install):
     install("wide.py", WIDE.replace("SCALE", "1").replace("(Task):", "(Task):\n    bit_reproducible = True"))
     assert found_run("wide:make", local_steps=2).precision == Precision(8, 8)
-    assert found_run("synthetic", floats=20_000, local_steps=2).precision == Precision(2, 2)
+    assert found_run("synthetic", floats=20_000, local_steps=2).precision == Precision(8, 8)
 
 
 def test_init_refuses_fewer_bits_for_running_statistics(install, tmp_path, capsys):

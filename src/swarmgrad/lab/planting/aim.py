@@ -90,6 +90,19 @@ class Response:
         return self.turned(shift, back=True)
 
 
+class OuterResponse:
+    """After rounds, the swarm's SGD with momentum moves each weight in proportion to its shift."""
+
+    def __init__(self, model: Model) -> None:
+        self._gain = model.spec.learning_rate / (1 - model.spec.momentum)
+
+    def move(self, shift: Tensor) -> Tensor:
+        return -self._gain * shift
+
+    def best(self, slope: Tensor, length: float) -> Tensor:
+        return length * functional.normalize(slope, dim=0)
+
+
 class Limits:
     """What a swarm does to a shift besides bounding its length. A liar allows for it."""
 
@@ -115,7 +128,11 @@ def aim(
 ) -> Vector:
     """A shift of the honest `centre` by at most `length`, in the next of a run's `steps`."""
     limits, start = limits or Limits(), torch.tensor(model.parameters)
-    response = Response(model, trigger.places, torch.tensor(centre), steps, limits.floor)
+    response = (
+        OuterResponse(model)
+        if model.spec.name == "sgd"
+        else Response(model, trigger.places, torch.tensor(centre), steps, limits.floor)
+    )
     wish, shift = torch.zeros_like(start), torch.zeros_like(start)
     for turn in range(TURNS):
         wish = wish.lerp(slope_of(trigger, start + response.move(shift), start), 2 / (turn + 2))

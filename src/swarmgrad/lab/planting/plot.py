@@ -1,5 +1,6 @@
-"""Liars in a simulated swarm of single steps, who share one aim and differ in when they dare."""
+"""Liars in a simulated swarm, who share one aim and differ in when they dare."""
 
+from contextlib import nullcontext
 from math import inf, sqrt
 from pathlib import Path
 from typing import Annotated, Any, Literal, NamedTuple
@@ -25,7 +26,7 @@ from swarmgrad.protocol.core_jobs import Job
 from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.training.jobs import ComputeSlice, ComputeUpdate
 from swarmgrad.protocol.types.jobs import UpdateJob
-from swarmgrad.protocol.types.run import PeerId, Rules
+from swarmgrad.protocol.types.run import PeerId, Rules, TaskSpec
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.builtin.text import TEXT
 from swarmgrad.tasks.builtin.text_options import TextOptions
@@ -42,6 +43,8 @@ class Training(Struct, frozen=True, forbid_unknown_fields=True):
     width: int = 64
     context: int = 32
     batch: int = 2
+    local_steps: int = 1
+    """Rounds have the task's own optimizers, so the next three settings apply only to single steps."""
     optimizer: Literal["adamw", "muon"] = "adamw"
     rate: float = 1.0
     """As a multiple of the task's own."""
@@ -74,6 +77,8 @@ class Scheme(Training, frozen=True):
     at: int = 100
     """The first step with a lie."""
     size: float = 0.0019
+    room: float = 1.0
+    """The share of the projection's room that a lie takes. In rounds, lies that take all ruin the model."""
     arithmetic: Literal["exact", "float64", "plain"] = "exact"
 
 
@@ -112,7 +117,8 @@ class Plot:
             centre = scene.gradient_on(batch for work in attempt.works for batch in work.job.batches)
             (radius,) = model.radii.published(view.codec(1), model.spec)
             room = ROUNDING_ROOM * sqrt(max((radius / 2) ** 2 - float(centre @ centre), (radius / 4) ** 2))
-            self._aimed = {scene.step: (centre, aim(self.trigger, model, centre, room, self.scheme.steps))}
+            shift = aim(self.trigger, model, centre, self.scheme.room * room, self.scheme.steps)
+            self._aimed = {scene.step: (centre, shift)}
         return self._aimed[scene.step]
 
     def wish(self, scene: Scene) -> Vector:
@@ -189,9 +195,12 @@ def plant(text: Path, scheme: Scheme) -> Outcome:
     for peer in hostile:
         profiles[peer].parts = parts_of(lambda: Plant(plot, patient=True), scheme.at, hostile)
     rules = Rules() if scheme.checked else UNCHECKED
-    rules = structs.replace(rules, workload=workload.of_single_steps(rules, scheme.peers, None, scheme.peers))
-    with patch.object(simulation, "default_optimizer", lambda *_: scheme.optimizer_spec):
+    spec = TaskSpec("text", local_steps=scheme.local_steps)
+    rules = structs.replace(rules, workload=workload.for_swarm(rules, spec, scheme.peers))
+    own_optimizer = patch.object(simulation, "default_optimizer", lambda *_: scheme.optimizer_spec)
+    with nullcontext() if spec.has_rounds else own_optimizer:
         options = structs.asdict(scheme.options) | {"arithmetic": scheme.arithmetic}
+        options["local_steps"] = scheme.local_steps
         swarm = Simulation(
             profiles, scheme.seed, steps=scheme.steps, rules=rules, task="text", options=options, data=[text],
             precision=Precision(), archive=True,

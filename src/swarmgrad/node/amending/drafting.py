@@ -73,7 +73,7 @@ def read_change(
     if charter.task.code_digest != run.task.code_digest:
         raise UserError(f"an amendment cannot change the task's code: put it back, {_SUCCESSOR}")
     try:
-        precision_for(run.precision, wanted.task, run.calibration)
+        precision_for(run.precision, wanted.task)
     except UserError as error:
         raise UserError(f"{file}: {error}, which takes a successor") from error
     same_data = (charter.task.dataset, charter.task.shards) == (run.task.dataset, run.task.data_shards)

@@ -119,7 +119,7 @@ class Format3(OldRun):
             steps=charter.steps,
             task=task,
             optimizer=with_brakes(charter.swarms_optimizer),
-            precision=precision_for(charter.precision, task, successor.calibration),
+            precision=precision_for(charter.precision, task),
             rules=replace(charter.rules, aggregation_digest=successor.rules.aggregation_digest),
             inviter=self.run.inviter,
             origin=None,

@@ -21,7 +21,6 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.salvage import Course
 from swarmgrad.node.migration.old_runs import FOLLOW, OldRun, measure_first_loss, todays_run
 from swarmgrad.node.migration.single_steps import single_steps
-from swarmgrad.node.setup.founding import precision_for
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.node.succession.changes import changed_settings
 from swarmgrad.node.succession.source import FirstModel, prune_to
@@ -144,7 +143,6 @@ class Formats4To6(OldRun):
             local = replace(local, average_decay=run.optimizer.average_decay, flags=run.optimizer.flags)
             task, own, steps = single_steps(run.task, local, step, run.steps)
             run = replace(run, task=task, optimizer=with_spans(own, task.tensors), steps=steps)
-        usual = precision_for(Precision(), run.task, run.calibration)
         return replace(
             run,
             format=FORMAT,
@@ -152,7 +150,7 @@ class Formats4To6(OldRun):
             nonce=b"",
             step_seconds=0,
             rules=self.rules,
-            precision=Precision(*map(max, astuple(run.precision), astuple(usual))),
+            precision=Precision().with_defaults(),
             optimizer=run.optimizer if self.folder.format == format6.Folder.format else _steadied(run),
         )
 

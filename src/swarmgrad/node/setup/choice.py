@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.forecast import FEWEST_ROUNDS, UNCERTAINTY, Forecast
 from swarmgrad.node.storage.shelf import Shelf
-from swarmgrad.numeric.specs import FITTED_BITS, ROUND_BITS, Precision
+from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.types.run import MAX_BATCH_BYTES
 from swarmgrad.tasks.base import Machine
 from swarmgrad.tasks.founding.arithmetic import may_be_exact
@@ -47,7 +47,7 @@ def best_rounds(forecast: Forecast, gradients: int) -> Rounds | None:
     too_few = forecast.joined > 1 and joined.step_batches < FEWEST_JOINED_ROUNDS
     if longest < 2 or too_few or not forecast.gradient_seconds:
         return None
-    bits = Precision(*[ROUND_BITS if is_from_scratch(forecast.task) else FITTED_BITS] * 2)
+    bits = Precision()
 
     def best_of(count: int) -> Rounds:
         sized = dataclasses.replace(joined, step_batches=count)
@@ -58,7 +58,7 @@ def best_rounds(forecast: Forecast, gradients: int) -> Rounds | None:
         if (fewer := best_of(best.batches * 3 // 4)).worth < ENOUGH * most.worth:
             break
         best = fewer
-    return best if best.worth >= UNCERTAINTY * forecast.worth(1, gradients, Precision(8, 8)) else None
+    return best if best.worth >= UNCERTAINTY * forecast.worth(1, gradients, bits) else None
 
 
 def with_best_rounds(
