@@ -187,3 +187,23 @@ def test_a_note_beside_the_real_file_is_left_out(tmp_path):
     assert find_files([tmp_path], text=True).files == [real]
     with pytest.raises(UserError, match="macOS"):
         find_files([real, note])
+
+
+@pytest.mark.parametrize(
+    ("saved", "message"),
+    [
+        (json.dumps({"version": 1, "data": [{"text": "a"}]}), "wraps its records in 'data'"),
+        (json.dumps({"data": [{"text": "a"}]}, indent=2), "opens an object that goes on"),
+        (2 * (json.dumps([{"role": "user", "content": "a"}]) + "\n"), "is a single message"),
+    ],
+)
+def test_json_of_another_shape_is_refused_with_the_true_cause(read, saved, message):
+    with pytest.raises(UserError, match=message):
+        read(saved, None)
+
+
+@pytest.mark.parametrize("name", ["systemInstruction", "system_instruction"])
+def test_geminis_system_instruction_becomes_the_system_message(read, name):
+    turns = [{"role": role, "parts": [{"text": "Hi"}]} for role in ("user", "model")]
+    (chat,) = read({name: {"parts": [{"text": "Be brief"}]}, "contents": turns}, None)
+    assert chat.messages[0] == {"role": "system", "content": [{"type": "text", "text": "Be brief"}]}

@@ -47,7 +47,10 @@ def render(overview: Overview, home: Path) -> str:
 
 
 def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
-    yield "Run", f"{overview.name} ({overview.task}, {overview.floats:,} floats, id {overview.run_id[:12]})"
+    yield (
+        "Run",
+        f"{overview.name} ({overview.task}, {overview.floats:,} parameters, id {overview.run_id[:12]})",
+    )
     if mine := overview.contribution:
         pace = "" if mine.batch_seconds is None else f", {duration(mine.batch_seconds)} a batch"
         yield "Your work", f"{mine.used:.0%} used in its last {mine.steps} steps{pace}"

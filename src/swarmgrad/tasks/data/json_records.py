@@ -34,6 +34,11 @@ def _lines(file: IO[str], name: str, start: str, first_number: int) -> Iterator[
             return
         if len(line) >= MAX_RECORD_CHARACTERS:
             raise UserError(f"{place} has over {MAX_RECORD_CHARACTERS:,} characters: split it")
+        if line.strip() == "{":
+            raise UserError(
+                f"{place} opens an object that goes on over several lines: write one on each line, "
+                "or all in one array with nothing around it"
+            )
         try:
             if not line.isspace():
                 yield place, json.loads(line)

@@ -11,7 +11,7 @@ Field = str | Sequence[str] | None
 
 TOKENS, TOOLS, SETTINGS, HISTORY, VERDICT = "input_ids", "tools", "chat_template_kwargs", "history", "label"
 CONVERSATIONS = "messages", "conversations", "conversation", "contents"
-SYSTEMS = "system", "system_prompt"
+SYSTEMS = "system", "system_prompt", "system_instruction", "systemInstruction"
 MEDIA = "image", "images", "audio", "audios", "video", "videos"
 PROMPTS = "instruction", "prompt", "question", "query", "problem"
 INPUTS = "context", "input"

@@ -3,6 +3,7 @@
 import json
 import re
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from math import isnan
 from typing import Any, NamedTuple, cast
 
@@ -53,8 +54,33 @@ def read_records(records: Iterable[Record], field: Field, source: Source) -> Ite
     """The documents in the records. The first record decides by which fields all are read."""
     reader = None
     for record in records:
-        reader = reader or _Reader(choose_layout(list(record.fields), field, record.place), field, source)
+        reader = reader or _Reader(_layout_of(record, field), field, source)
         yield from reader.read(record)
+
+
+def _layout_of(record: Record, field: Field) -> Layout:
+    """Some records fit no layout because the file has another shape, which no `field` would mend."""
+    try:
+        return choose_layout(list(record.fields), field, record.place)
+    except UserError as error:
+        if is_conversation([record.fields]) and has_usual_role([record.fields]):
+            raise UserError(
+                f"{record.place} is a single message: write each conversation on one line, "
+                'as {"messages": [...]}'
+            ) from error
+        if len(wrappers := [name for name, value in record.fields.items() if _are_records(value)]) == 1:
+            raise UserError(
+                f"{record.place} wraps its records in {wrappers[0]!r}: save that array by itself"
+            ) from error
+        raise
+
+
+def _are_records(value: object) -> bool:
+    """Whether this is a list of objects that could be read without a `field`."""
+    if isinstance(value, list) and value and isinstance(value[0], dict) and not is_conversation(value):
+        with suppress(UserError):
+            return bool(choose_layout(list(value[0]), None, ""))
+    return False
 
 
 class _Reader:
@@ -170,6 +196,8 @@ class _Reader:
                     "leave such records out, or remove that field"
                 )
         for name in SYSTEMS:
+            if isinstance(given := self._unread.get(name), dict) and "parts" in given:  # As Gemini has it.
+                self._unread[name] = given["parts"]
             if messages[0]["role"] != "system" and (system := self._take_part(name)):
                 self._source.note(Note(f"Read {name!r} as the system prompt of ", "record", is_new=True))
                 messages = [read_message({"role": "system", "content": system}, self._place, self._source),
