@@ -17,6 +17,7 @@ from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.core_jobs import SaveCommits
 from swarmgrad.protocol.data.holders import KEEPERS, Ring
+from swarmgrad.protocol.follower import Follower
 from swarmgrad.protocol.rules import order
 from swarmgrad.protocol.types.run import Rules, Workload
 
@@ -237,3 +238,17 @@ def test_a_gap_in_the_data_holds_up_no_other_batch_and_is_made_up_for(streaming)
     lost.clear()
     assert swarm.run_until(lambda: swarm.training.ending, 600)
     assert sorted(swarm.used) == list(range(800))
+
+
+def test_a_newcomer_gets_data_from_members_that_its_ledger_does_not_list_yet(streaming, monkeypatch):
+    swarm = streaming([Profile(1)], 400)
+    members = [swarm.join(Profile(1, data_bytes=10**9)) for _ in range(2)]
+    assert swarm.reaches(3)
+    swarm.crash(swarm.hosts[0])
+    monkeypatch.setattr(Follower, "_on_commits", lambda *_: None)
+    newcomer = swarm.join(Profile(1, data_bytes=10**9))
+    swarm.wait(3)
+    assert (
+        newcomer.peer.ctx.view.height == 1 and newcomer.shelf.fetched_bytes == members[0].shelf.fetched_bytes
+    )
+    assert newcomer.peer.network.links.wanted == {0}

@@ -127,7 +127,9 @@ class Loader:
         late = {peer for order in self._orders.values() if order.late for peer in order.holders}
         standing = *self._ctx.view.run.rules.sources, *self._helpers
         fetching = self._orders or self._room < 1 or (self._sampling and self._sampling.open)
-        return late.union(self.custody.asked, standing if fetching else ())
+        peers = late.union(self.custody.asked, standing if fetching else ())
+        # While my ledger is behind, a giver may be a guest to me, and then I know no address for it.
+        return {peer for peer in peers if peer >= 0}
 
     def load(self, work: Work, scope: Scope, then: Callable[[], None]) -> None:
         """Get the batches of my job into memory, and then those of the job that is likely to follow it.
