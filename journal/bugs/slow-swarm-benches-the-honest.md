@@ -19,4 +19,24 @@
 
 **Tests.** `test_slowdowns_of_the_whole_swarm_bench_nobody` and `test_a_miss_that_most_have_is_forgiven_but_frees_nobody_from_the_bench`.
 
-**Open.** [A later load](../independent-check.md#format-7-before-and-after-its-last-fixes) made all machines 50 times slower while six members died in turn. A member that was not among them was benched from step 396 to step 641, so it had three misses. Only one is forgiven in 128 steps. Why the rule above did not forgive them was not established. There is no expected failure. The load was `load.py --counted --seconds 560 --seed 711`.
+## The crew without a job
+
+[A later load](../independent-check.md#format-7-before-and-after-its-last-fixes) made all machines 50 times slower while six members died in turn. A member that was not among them was benched from step 396 to step 641. The load was `load.py --counted --seconds 560 --seed 711`.
+
+**Cause.** The deaths had nothing to do with it. That swarm had five crews and four batches in a step, so one crew had no job when the slowdown began. All others were silent at the deadline, and had to announce themselves again. The next try opened in that same block, so the idle crew got it alone, and missed it. Three or four members are not over 2f, so nobody forgave them. Then the two groups took turns, and only the larger was forgiven each time. A repeat of the load with the scores in the log showed exactly this: three honest members had two misses each after four tries.
+
+**Fix.** A try's members also lose a miss if all of them have one. That changes only tries with at most 2f members. Those arise almost only while the bench has no room, so attackers gain little from it.
+
+We simulated 15 swarms of 10 to 20 members. Each was slowed down twice, while a third of it died in turn. The table counts the swarms by the highest score of a member that never died.
+
+| Option | Under 2 | 2 | 3 to 5 |
+|---|--:|--:|--:|
+| Before | 4 | 6 | 5 |
+| **Forgive a try in which all have a miss** | 13 | 2 | 0 |
+| That, and a member states a longer time after its first missed deadline | 13 | 2 | 0 |
+
+The last option made a few more steps, but benched no fewer, so we left it out. We also thought of cutting every score to one after 128 steps, which would bound each term on the bench. An attacker could then veto twice as often, since a veto can give its mate a miss too.
+
+**Test.** `test_the_crew_that_had_no_job_as_the_swarm_slowed_down_is_forgiven_too`.
+
+**Open.** While a swarm adapts to a slowdown, a minority with stale times can still miss twice. A member that crashes during its jobs gets misses too, since the ledger cannot tell a crash from a veto. `test_a_member_that_crashes_in_two_jobs_trains_again_soon` is a strict expected failure.

@@ -13,6 +13,7 @@ from swarmgrad.protocol.consensus.attendance import Attendance
 from swarmgrad.protocol.core_jobs import Queue
 from swarmgrad.protocol.lifecycle import Course
 from swarmgrad.protocol.rules import clock, roll
+from swarmgrad.protocol.types.run import Workload
 
 
 def training(peers, **options):
@@ -302,3 +303,31 @@ def test_slowdowns_of_the_whole_swarm_bench_nobody(peers):
         swarm.advance(8, seconds=600)
     assert swarm.view.state.training.tries > swarm.step + 4
     assert sum(map(len, swarm.view.crews)) == peers
+
+
+def test_the_crew_that_had_no_job_as_the_swarm_slowed_down_is_forgiven_too():
+    """All others have been silent, so that crew gets the next try alone, and misses it too."""
+    swarm = WatchedSwarm(17, gradient=0.1, seed=13, rules={"workload": Workload(4, 4)})
+    swarm.advance(6)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 5
+
+    def has_missed_alone():
+        last = swarm.view.state.training.previous
+        return [len(crew) for crew in last.crews] == [3] and last.works[0].missed
+
+    swarm.expect(has_missed_alone, 20)
+    assert not swarm.view.state.workers.scores
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger cannot tell a crash from a veto")
+def test_a_member_that_crashes_in_two_jobs_trains_again_soon():
+    swarm = training(7)
+    host = swarm.hosts[3]
+    for _ in range(2):
+        swarm.expect(lambda: any(3 in crew for crew in swarm.view.crews))
+        swarm.crash(host)
+        swarm.advance(3)
+        swarm.start(host)
+    swarm.advance(20, swarm.hosts)
+    assert swarm.contributed(host)

@@ -75,8 +75,10 @@ def forgive_if_common(state: State, trainers: set[PeerId], hostile: int) -> None
     """A miss that most trainers have shows a slow swarm, and tells nothing about any one of them.
 
     Attackers can give a miss to no more honest mates than they are, so they gain scores faster than this.
+    After a slowdown only a few may be left to train. They are forgiven if all of them have a miss.
     """
-    if len(trainers & state.workers.scores.keys()) > max(len(trainers) // 2, 2 * hostile):
+    scored = trainers & state.workers.scores.keys()
+    if scored == trainers or len(scored) > max(len(trainers) // 2, 2 * hostile):
         add_to_scores(state, trainers, -1)
 
 
