@@ -10,4 +10,4 @@
 
 **Cost.** One more signature check for each such tally, and those are rare.
 
-**Open.** A leader can still swap the signatures of two true tallies. Only the lab's `UpdateRecord.check_signatures` reads those one by one, and it then raises although all have signed. There is no expected failure.
+**True tallies.** A leader can still swap the signatures of two true tallies. The lab's `UpdateRecord.check_signatures` read those one by one, and raised although all had signed. It now falls back on the sum of the block that holds the tally. `test_true_updates_pass_although_a_leader_has_swapped_their_signatures` fails without that.

@@ -15,8 +15,11 @@ from swarmgrad.lab.records import open_records, simulated_records
 from swarmgrad.lab.shift import honest_aggregate, shifts
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.numeric.model import Model
-from swarmgrad.protocol.rules import order
+from swarmgrad.protocol.rules import ledger, order
 from swarmgrad.protocol.training.jobs import ComputeSlice
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.entries import Tally
+from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.run import Rules
 
 STEPS = 4
@@ -59,6 +62,31 @@ def test_each_input_comes_with_signatures_that_can_be_checked():
         update.check_signatures()
     first, second = record.updates[:2]
     first.tallies[0] = structs.replace(first.tallies[0], signed=second.tallies[0].signed)
+    with pytest.raises(Invalid, match="bad BLS signature"):
+        first.check_signatures()
+
+
+def test_true_updates_pass_although_a_leader_has_swapped_their_signatures(monkeypatch):
+    build = ledger.build
+
+    def swap(*given):
+        block = decode_block(build(*given))
+        entries = list(block.entries)
+        places = [at for at, entry in enumerate(entries) if isinstance(entry, Tally)]
+        for at, other in zip(places, reversed(places), strict=True):
+            signed = structs.replace(entries[at].signed, signature=block.entries[other].signed.signature)
+            entries[at] = structs.replace(entries[at], signed=signed)
+        return encode(structs.replace(block, entries=tuple(entries)))
+
+    monkeypatch.setattr(ledger, "build", swap)
+    record = next(simulated_records(simulate()).steps())
+    first, domain = record.updates[0], record.view.domain
+    tally = first.tallies[0]
+    message = domain.share(tally.try_number, tally.job, tally.result)
+    assert not record.view.certificates.verify_bls(tally.signed.signers, message, tally.signed.signature)
+    for update in record.updates:
+        update.check_signatures()
+    first.tallies[0] = structs.replace(tally, signed=record.updates[1].tallies[0].signed)
     with pytest.raises(Invalid, match="bad BLS signature"):
         first.check_signatures()
 

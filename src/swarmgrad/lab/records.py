@@ -8,10 +8,12 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from swarmgrad.crypto.hashing import Buffer
+from swarmgrad.crypto.keys import Word
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute import bases, updates
 from swarmgrad.node.compute.engine import regenerate
@@ -54,13 +56,16 @@ class UpdateRecord:
     def check_signatures(self) -> None:
         """Raises `Invalid` unless all its signers have signed this root for this job.
 
-        It also raises if a hostile leader has swapped signatures, since the ledger checks only their sum.
+        A hostile leader can swap the signatures within its block. Their sum then still proves each of them.
         """
         view = self.of.view
         name, result = self.update.job.name(view.domain.run_id), Result("root", self.update.root)
         for tally in self.tallies:
             message = view.domain.share(tally.try_number, name, result)
-            view.certificates.check_bls(tally.signed.signers, message, tally.signed.signature)
+            keys = tuple(view.state.roll.members[signer].bls_key for signer in tally.signed.signers)
+            word = Word(keys, message, tally.signed.signature)
+            sums = chain([[word]], self.of.sums_with(word))
+            require(any(map(view.verifier.bls_verify_all, sums)), "a bad BLS signature")
 
     @cached_property
     def repeated(self) -> PackedUpdate:
@@ -131,10 +136,11 @@ class StepRecord:
         plan: Plan,
         entry: Step,
         slices: Sequence[Buffer],
-        tallies: Sequence[list[Tally]],
+        blocks: Sequence[tuple[View, Block]],
         model: BoundedModel,
         task_of: Callable[[Run], Task],
     ) -> None:
+        """`blocks` hold the tallies since the last step. Each comes after the view in which it was made."""
         self.view, self.step, self.plan, self.task_of = view, view.step + 1, plan, task_of
         """The view is the swarm as it stood while the step was made."""
         self.codec: Codec = view.codec(plan.columns)
@@ -143,8 +149,25 @@ class StepRecord:
         self.piece_radii: Radii = model.radii
         self.radii = model.radii.published(self.codec, model.spec)
         """The published radius of each slice."""
-        self.updates = [UpdateRecord(self, *pair) for pair in zip(plan.updates, tallies, strict=True)]
+        self._blocks = blocks
+        tallies = defaultdict[tuple[bytes, Result], list[Tally]](list)
+        for each in (each for _, block in blocks for each in block.entries):
+            if isinstance(each, Tally) and each.try_number == entry.try_number:
+                tallies[each.job, each.result].append(each)
+        self.updates = [
+            UpdateRecord(
+                self, update, tallies[update.job.name(view.domain.run_id), Result("root", update.root)]
+            )
+            for update in plan.updates
+        ]
         self.slices = [SliceRecord(self, at, each, slices[at]) for at, each in enumerate(entry.slices)]
+
+    def sums_with(self, word: Word) -> Iterator[list[Word]]:
+        """For each block that holds this signature, all that the ledger has checked in one sum with it."""
+        for view, block in self._blocks:
+            words = ledger.enter_block(view, view.draft(block.round), block)
+            if any(set(keys) == set(word.bls_keys) and (*rest,) == word[1:] for keys, *rest in words):
+                yield words
 
     @cached_property
     def aggregate(self) -> Vector:
@@ -167,10 +190,10 @@ class Records:
     def steps(self, first: int = 1) -> Iterator[StepRecord]:
         """Each committed step from `first` on. The ledger's signatures and hashes are checked on the way."""
         model: BoundedModel | None = None
-        tallies = defaultdict[tuple[int, bytes, Result], list[Tally]](list)
+        blocks: list[tuple[View, Block]] = []
         for view, block, after in self._ledger():
-            for tally in (entry for entry in block.entries if isinstance(entry, Tally)):
-                tallies[tally.try_number, tally.job, tally.result].append(tally)
+            if any(isinstance(entry, Tally) for entry in block.entries):
+                blocks.append((view, block))
             if not (work := block.work):
                 continue
             if work.number >= (first := max(first, self.run.start + 1)):
@@ -179,15 +202,9 @@ class Records:
                 slices, codec = self._slices(work), history.tune(model, work)
                 entry, plan = next(each for each in block.entries if isinstance(each, Step)), plan_of(after)
                 require(model.state_hash() == entry.before.state_hash, f"step {view.step} has another hash")
-                signed = [
-                    tallies[
-                        entry.try_number, update.job.name(view.domain.run_id), Result("root", update.root)
-                    ]
-                    for update in plan.updates
-                ]
-                yield StepRecord(view, plan, entry, slices, signed, model, self._task_of)
+                yield StepRecord(view, plan, entry, slices, blocks, model, self._task_of)
                 model.take_step(codec, slices)
-            tallies.clear()
+            blocks = []
 
     def works(self) -> Iterator[tuple[View, Plan]]:
         """Each step's plan, after the view in which it was made. This needs no archive."""
