@@ -9,6 +9,7 @@ import pytest
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.links import EmulatedLink
+from swarmgrad.node.net.link import Link
 from swarmgrad.node.net.transport import Lane
 
 from .loopback import MB, Peer, linked, on_uvloop, until
@@ -88,3 +89,22 @@ async def test_emulated_delay_holds_messages_back():
     a.send(b, b"")
     await until(lambda: b.inbox)
     assert time.monotonic() - started > 0.099
+
+
+@on_uvloop
+async def test_an_emulated_link_sends_nothing_once_its_dial_is_given_up(monkeypatch):
+    """uvloop then closes the socket, but does not say that it is closing."""
+    a, b = Peer(1, shaper=EmulatedLink(None, None, 0.01)), await Peer(2).listen()
+    connection_made, dialled = Link.connection_made, []
+
+    def give_up(link, stream):
+        connection_made(link, stream)
+        if link.dialled:
+            a.transport._dialer._dials[b.key].task.cancel()
+            asyncio.get_running_loop().call_later(0.001, a.want)
+            dialled.append(stream)
+
+    monkeypatch.setattr(Link, "connection_made", give_up)
+    a.want(b)
+    await until(lambda: dialled and not dialled[0]._timer)
+    assert not a.changes and not b.changes

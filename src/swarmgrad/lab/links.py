@@ -129,7 +129,7 @@ class _Outgoing(asyncio.Transport):
         self._in_flight_bytes = 0
         self._timer: asyncio.TimerHandle | None = None
         self._reading = True
-        self._full = self._closing = False
+        self._full = self._closing = self._aborted = False
 
     def writelines(self, list_of_data: Iterable[Any]) -> None:
         parts = list(list_of_data)
@@ -138,7 +138,7 @@ class _Outgoing(asyncio.Transport):
         self.release()
 
     def release(self) -> None:
-        if self._stream.is_closing():
+        if self._aborted or self._stream.is_closing():
             return
         reachable = self._line.reaches(self._link.key) and self._link.key not in self._line.muted
         while reachable and self._in_flight and self._in_flight[0][0] < time.monotonic() + TIMER_S / 2:
@@ -175,10 +175,12 @@ class _Outgoing(asyncio.Transport):
         self.release()
 
     def abort(self) -> None:
+        # uvloop closes the socket of a cancelled dial, but its transport then denies that it is closing.
+        self._aborted = True
         self._stream.abort()
 
     def is_closing(self) -> bool:
-        return self._closing or self._stream.is_closing()
+        return self._closing or self._aborted or self._stream.is_closing()
 
     def get_write_buffer_size(self) -> int:
         return 0
