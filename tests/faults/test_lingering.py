@@ -47,3 +47,18 @@ def test_a_finished_peer_leaves_no_absent_member_behind():
     swarm, finishers, _ = ended_without_one()
     swarm.run_until(lambda: all(host.stop for host in finishers), 600)
     assert not noted(swarm, "left_behind")
+
+
+def test_a_member_without_the_last_model_calls_its_contacts_if_all_members_have_moved():
+    swarm = Simulation([Profile() for _ in range(4)], steps=STEPS)
+    *finishers, late = swarm.hosts
+    assert swarm.run_until(lambda: all(swarm.step_of(host) == STEPS for host in swarm.hosts), 60)
+    swarm.wait(5)
+    for host in swarm.hosts:
+        swarm.crash(host)
+        host.port += 1
+    late.store._blobs.clear()
+    for host in swarm.hosts:
+        swarm.start(host)
+    assert swarm.run_until(lambda: all(swarm.step_of(host) == STEPS for host in finishers), 60)
+    assert swarm.run_until(lambda: swarm.step_of(late) == STEPS, 60)

@@ -5,6 +5,7 @@ from heapq import nsmallest
 
 from swarmgrad.protocol.context import Context
 from swarmgrad.protocol.effects import Connect
+from swarmgrad.protocol.lifecycle import Course
 from swarmgrad.protocol.net.addresses import Addresses
 from swarmgrad.protocol.net.punching import Puncher
 from swarmgrad.protocol.net.routing import Router, stand_ins
@@ -121,7 +122,9 @@ class Links:
             reason = self._cause(complaint, poll, missing)
         # A leaver gives up on this, so it must not follow from a short loss of links.
         self.lacks_quorum = (self.is_stalled or is_out) and len(view.voters - missing) < view.quorum
-        self._is_lost = bool(reason) or self.is_stalled or is_out
+        # After the last block no stall shows that the ledger's addresses are out of date.
+        is_stranded = ctx.has_ended and ctx.life.course is Course.STAYING
+        self._is_lost = bool(reason) or self.is_stalled or is_out or is_stranded
         if self.is_stalled and not reason:
             missing |= silent if ctx.seated else view.voters - ctx.links
             reason = "too few voters vote for a block" if ctx.seated else "the voters make no block"
