@@ -4,11 +4,12 @@ import pytest
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.certificates import CertificateChecks
-from swarmgrad.protocol.effects import Received
+from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.peer import Peer
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.commits import Certificate, Certified, Phase
 from swarmgrad.protocol.types.messages import Submission
+from swarmgrad.protocol.types.net_messages import Batch, Routed
 from swarmgrad.protocol.types.sync_messages import Status, StatusReply
 
 LIAR = 6
@@ -59,3 +60,27 @@ def test_relayed_forgeries_cost_one_check_in_a_heartbeat_and_no_relay_is_blamed(
                 swarm.feed(host, Received(relay, signed))
         assert len(checks) == beats
         assert host.peer.network.ignored == {LIAR} and not blamed
+
+
+@pytest.mark.parametrize("is_batched", [False, True])
+def test_a_false_certificate_that_a_relay_passes_on_counts_against_its_signer_alone(is_batched):
+    swarm = WatchedSwarm(7)
+    swarm.advance(2, swarm.hosts)
+    victim, relay, liar = swarm.hosts[0], swarm.hosts[2], swarm.hosts[LIAR]
+    assert swarm.run_until(lambda: victim.peer._height, 1)
+    false = forgery(victim.peer.ctx.view)
+    signed = liar.peer.ctx.sign(Submission(false.height, false, (), ()))
+    effects = relay.peer.handle(Received(LIAR, Routed(0, signed)), swarm.now)
+    assert [effect.message for effect in effects if isinstance(effect, Send)] == [signed]
+    swarm.feed(victim, Received(2, Batch((signed,)) if is_batched else signed))
+    assert victim.peer.network.ignored == {LIAR} and not relay.peer.network.ignored
+
+
+def test_a_false_certificate_without_a_signer_is_not_passed_on():
+    """The next peer could blame only the relay for it."""
+    swarm = WatchedSwarm(7)
+    swarm.advance(2, swarm.hosts)
+    relay = swarm.hosts[2].peer
+    assert swarm.run_until(lambda: relay._height, 1)
+    effects = relay.handle(Received(LIAR, forgery(relay.ctx.view)), swarm.now)
+    assert relay.network.ignored == {LIAR} and not any(isinstance(effect, Send) for effect in effects)
