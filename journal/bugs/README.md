@@ -7,8 +7,6 @@ A limit has an argument that no fix is possible.
 ## Open
 
 - [A slowdown of the whole swarm benched honest members](slow-swarm-benches-the-honest.md)
-- [A newcomer logged an internal error as it chose its links](newcomer-links-to-unknown-members.md)
-- [A hostile leader could spoil the evidence of a ban](leader-spoils-a-bans-evidence.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)

@@ -6,7 +6,6 @@ from swarmgrad.node.setup.capacity import LEAST_LEDGER_ROOM
 from swarmgrad.protocol.types.run import MAX_SHARD_BYTES
 
 PICTURES = """
-import time
 import numpy as np
 from swarmgrad.tasks import BatchData, Task, task_factory
 
@@ -20,7 +19,6 @@ class Pictures(Task):
         return np.zeros(250, np.float32)
 
     def gradient(self, parameters, seed, share):
-        time.sleep(0.1)  # Otherwise a busy moment can make a member too slow for the crews.
         rows = np.frombuffer(self.setup.batch(seed), np.uint8).reshape(-1, 250)
         return parameters - (rows.sum(0) / (255 * len(rows))).astype(np.float32)
 

@@ -13,6 +13,7 @@ from swarmgrad.protocol.consensus.attendance import Attendance
 from swarmgrad.protocol.core_jobs import Queue
 from swarmgrad.protocol.lifecycle import Course
 from swarmgrad.protocol.rules import clock, roll
+from swarmgrad.protocol.training.jobs import TimeBatch
 from swarmgrad.protocol.types.run import Workload
 
 
@@ -331,3 +332,15 @@ def test_a_member_that_crashes_in_two_jobs_trains_again_soon():
         swarm.start(host)
     swarm.advance(20, swarm.hosts)
     assert swarm.contributed(host)
+
+
+@pytest.mark.parametrize(("usual", "first"), [(0.06, 0.3), (2, 9)])
+def test_one_slow_first_timing_keeps_a_member_out_of_the_crews_for_two_steps_at_most(usual, first):
+    swarm = WatchedSwarm(1, gradient=usual, invited=4, rules={"min_peers": 5})
+    *_, noisy = (swarm.join(Profile(seconds, delay_seconds=0.005)) for seconds in (usual, usual, first))
+    swarm.expect(lambda: any(isinstance(each.job, TimeBatch) for each in noisy.working.values()))
+    noisy.profile.gradient_seconds = usual
+    swarm.wait(10)
+    swarm.join(Profile(usual, delay_seconds=0.005))
+    swarm.expect(lambda: swarm.noted("computed", noisy))
+    assert swarm.noted("computed", noisy)[0]["step"] <= 3

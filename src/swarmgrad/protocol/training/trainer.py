@@ -39,6 +39,7 @@ class Trainer:
         self._model: Model | None = None
         self._early: dict[PeerId, deque[Message]] = {}
         self._timing_step, self._is_unsteady, self._is_unable = 0, False, False
+        self._doubts_first_time = True
 
     @property
     def batch_ms(self) -> int:
@@ -66,11 +67,21 @@ class Trainer:
         is_idle = attempt is None or ctx.me not in attempt.stage.crew_of
         # A job gives me a time by itself, and one more batch would hold up the next step.
         lacks_time = not self.batch_ms and not (attempt and attempt.is_working)
+        if self._doubts_first_time and is_idle and self._was_passed_over:
+            # One busy moment may have made it too long, so I do not wait for my usual turn.
+            self._doubts_first_time, self._timing_step = False, training.step
         if self._model and (is_idle or lacks_time) and training.step >= self._timing_step:
             self._timing_step = training.step + RETIMING_STEPS
             if not (self._is_unsteady or self._is_unable):
                 ctx.forever.run(TimeBatch(), self._on_timed)
         self._host.changed()
+
+    @property
+    def _was_passed_over(self) -> bool:
+        """Whether the present try opened after the ledger had my time."""
+        state, me = self._view.state, self._ctx.me
+        is_stated = self._attempt and self.batch_ms and state.workers.ready.get(me) == self.batch_ms
+        return bool(is_stated) and state.roll.announced[me] <= state.training.opened_at
 
     def _follow_try(self, current: Try | None) -> None:
         ctx, view = self._ctx, self._view
