@@ -7,6 +7,7 @@ It needs the hf extra and the hub. Downloads are not timed. The text is the Pyth
 """
 
 import argparse
+import os
 import socket
 import subprocess
 import tempfile
@@ -47,7 +48,7 @@ LLAMAS = {
     "llama-135m": (100, 1024, 576, 1536, 30, 9, 3),
     "llama-1.3b": (100, 1024, 2048, 5504, 24, 16, 16),
 }
-CASES = ["text", "llama-3m", "lora", "llama-135m", "llama-1.3b"]
+CASES = ["text", "llama-3m", "script", "lora", "llama-135m", "llama-1.3b"]
 
 
 def init(run_file: Path, folder: Path, threads: int) -> Figures:
@@ -77,6 +78,9 @@ def write_lora(folder: Path) -> Path:
 def measure(case: str, folder: Path, threads: int) -> Iterator[tuple[str, Figures]]:
     if case == "text":
         yield "init", init(EXAMPLES / "language-model.toml", folder, threads)
+    elif case == "script":
+        (folder / "run.toml").write_text('name = "digits"\n[task]\nname = "train_digits:main"\n')
+        yield "init", init(folder / "run.toml", folder, threads)
     elif case == "lora":
         yield "init", init(write_lora(folder), folder, threads)
         subprocess.run(command("join", "--home", folder / "home"), check=True, stdout=subprocess.DEVNULL)
@@ -92,6 +96,7 @@ def main() -> None:
     options = parser.parse_args()
     if unknown := set(options.cases) - set(CASES):
         parser.error(f"there is no case {min(unknown)}")
+    os.environ["PYTHONPATH"] = str(EXAMPLES)
     for name in MODEL_FILES:
         hf_hub_download(MODEL, name)
     lines = []

@@ -50,3 +50,13 @@ def test_an_organizer_is_told_once_how_five_friends_of_39_invited_can_train():
     assert "yet: 5. They wait until the run has 22 members" in line and "--withdraw-unused" in line
     swarm.feed(swarm.hosts[0], Issued(39, void_below=40))
     swarm.expect(lambda: all(map(swarm.contributed, friends)), 60)
+
+
+def test_a_peer_that_is_slow_to_load_its_model_is_not_told_that_it_left():
+    (swarm := WatchedSwarm(2)).advance(1)
+    narrator = Narrator(output := io.StringIO(), Settings())
+    narrator.ctx, narrator._taking_part = swarm.hosts[0].peer.ctx, True
+    for event, peer in ("left", 0), ("returned", 0), ("left", 1):
+        narrator({"event": event, "peer": peer, "time": 0})
+    narrator.flush()
+    assert output.getvalue() == "Peer 1 left.\n"

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from safetensors.numpy import save_file
 
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
@@ -124,3 +125,12 @@ def test_the_examples_calibrate_and_learn(founder, install, train, example):
 def test_the_data_of_the_fine_tuning_example_can_be_read(founder):
     task = tomllib.loads((ROOT / "examples/fine-tune.toml").read_text())["task"]
     assert founder.prepare("text", *(ROOT / "examples" / name for name in task["data"])).dataset
+
+
+def test_the_manuals_code_loads_a_text_model_and_writes(founder, tmp_path, monkeypatch, capsys):
+    pytest.importorskip("torch")
+    task = founder.task("text")
+    save_file(task.tensors(task.initial()), tmp_path / "model.safetensors")
+    monkeypatch.chdir(tmp_path)
+    exec(re.search(r"# write\.py\n(.*?)```", (ROOT / "docs/tasks.md").read_text(), re.DOTALL)[1], {})
+    assert len(written := capsys.readouterr().out) > 100 and written.startswith("The ")

@@ -225,7 +225,7 @@ def _foretell(charter: Charter, planned: Run, stopwatch: Stopwatch) -> None:
         say(f"These crews fill only {counted:,} of a step's {full:,} places: lower step_batches.")
     if gradient:
         worth = forecast.worth(length, planned.steps, precision)
-        say(f"By its time to a loss, the swarm is worth {worth:.2f} such machines with plain PyTorch.")
+        say(f"The swarm is worth {worth:.2f} such machines: it learns so many times as fast as one alone.")
         if worth < UNCERTAINTY:
             verb = "would" if worth < 1 else "may"
             say(f"One machine alone {verb} be quicker.")

@@ -166,6 +166,8 @@ class Narrator:
             kept = " The run still counts on this peer's vote, and may pause until it can do without."
             kept = "" if event["seat_released"] else kept
             return kept.strip() if event["reason"] else f"Stopped.{kept} The same command resumes."
+        if mine and name in ("left", "returned"):
+            return ""  # A peer also counts as away while it loads its model. A real stop has its own words.
         template = _SENTENCES.get(name) or (_NEWS.get(name) if mine or self._taking_part else None)
         who = f"This peer (number {ctx.me})" if mine else f"Peer {event.get('peer')}"
         return template.format_map({**event, "who": who}) if template else ""

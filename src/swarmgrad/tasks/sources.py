@@ -408,4 +408,4 @@ def _remark_on_copies(source: Source) -> None:
         groups = [group for group in alike.values() if len(group) > 1]
     for first, *copies in groups:
         for path in copies if first.stat().st_size else ():
-            source.remarks["Read although it is a copy of another file"].append(str(path))
+            source.remarks["Each of these files is a copy of another, and was read too"].append(str(path))

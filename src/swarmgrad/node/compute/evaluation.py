@@ -12,6 +12,8 @@ from swarmgrad.protocol.core_jobs import Job, Queue
 from swarmgrad.protocol.effects import Milestone, Perform, Reached
 
 TIME_SHARE = 0.05
+FIRST_TIME_SHARE = 0.2
+"""After the loss of step 0, so that even a short run shows whether it learns."""
 MIN_INTERVAL_SECONDS = 0.5
 DESERTED_SECONDS = 20.0
 """After so long a pause, a loss that has stayed blown up shows why the others have gone."""
@@ -78,7 +80,8 @@ class Evaluator:
     def measure(self) -> Measurement | None:
         """Runs on the model's thread. Raises `Diverged` once the run has."""
         start, result = time.monotonic(), self._engine.metrics()
-        self._due_at = start + max(MIN_INTERVAL_SECONDS, (time.monotonic() - start) / TIME_SHARE)
+        share = FIRST_TIME_SHARE if result and result[0] == 0 else TIME_SHARE
+        self._due_at = start + max(MIN_INTERVAL_SECONDS, (time.monotonic() - start) / share)
         if result and (model := self._engine.model):
             lost = not is_finite(model.parameters)
             if (loss := nan if lost else result[1].get("loss")) is not None:
