@@ -34,13 +34,34 @@ message named the cure. It named Adam and a rate in place of Adadelta after 4 s,
 | Fault | State |
 |---|---|
 | The forecast [overstated the worth](bugs/worth-is-too-hopeful.md) of the small Llama by half | fixed |
-| Without `PYTHONPATH`, `init` tells the organizer to get the script from the run's organizer. The manual showed that variable only for `local` | The manual now says it. The message is unchanged |
-| The two forecasts of one `init` can lie far apart. The small Llama was worth 0.28 in the first and 0.87 in the second, which the fix above should lower to about 0.55 | open |
-| A script that forgets `setup.folder` is founded. `init` only says that volunteers need the data's files beside the code, although the run carries them | open |
+| Without `PYTHONPATH`, `init` tells the organizer to get the script from the run's organizer. The manual showed that variable only for `local` | Fixed: the organizer is told to set `PYTHONPATH` |
+| The two forecasts of one `init` can lie far apart. The small Llama was worth 0.28 in the first and 0.87 in the second, which the fix above should lower to about 0.55 | Fixed: a small model is timed before its only forecast. Plain PyTorch was also [timed in the wrong type](bugs/worth-is-too-hopeful.md#plain-pytorch-was-never-timed-in-bfloat16) |
+| A script that forgets `setup.folder` is founded. `init` only says that volunteers need the data's files beside the code, although the run carries them | Fixed: `init` refuses it, and names `setup.folder`. It cannot see a file that native code opens |
 | The forecast's advice for the script was a model or batch that takes four times as long. It did not mention [sharing a step among crews](../docs/scripts.md#sharing-a-step-among-crews) | open |
-| All three language runs showed the loss of step 0 until they ended, since peers measure it only in spare time. The example file does not mention `validation_steps` | open |
-| With one crew, a step has "about 0 MB of upload", which reads like a mistake | open |
-| In the model card, members without a name have an empty cell, and each of the two is credited with all 60 batches, without a word on crews | open |
+| All three language runs showed the loss of step 0 until they ended, since peers measure it only in spare time. The example file does not mention `validation_steps` | Fixed: the second loss comes four times as soon, and the examples set `validation_steps` |
+| With one crew, a step has "about 0 MB of upload", which reads like a mistake | Fixed: it says "hardly any upload" |
+| In the model card, members without a name have an empty cell, and each of the two is credited with all 60 batches, without a word on crews | Fixed |
 
 The tester's own call of `snapshot_download` met [the time-out that overflows](bugs/hub-time-out-overflows.md). No command of
 swarmgrad did. Uploading to the hub, a GPU and peers on several machines were not tried.
+
+## A second newcomer
+
+A second tester, who had read only the rewritten manual, pretrained, fine-tuned on two chat formats and ported a PyTorch example. All four runs trained and exported.
+Besides the late loss and some of the forecast's sentences, that tester met two new faults, and both are fixed:
+
+- A peer that took over ten seconds to load its model said that it had left, and then that it was back.
+- The example run file trains the `text` task, and nothing said how to load its export. The manual now has the code, and a test runs it.
+
+## Files as people save them
+
+Three run files and seven data files were saved again in 393 ways, with other encodings, line ends, separators, titles and spellings. None was misread.
+Text with unusual blanks or punctuation is learnt as it stands, which is right for a language model. These refusals were mended:
+
+| File | Before | Now |
+|---|---|---|
+| A CSV file of one column, saved where the separator is a semicolon | refused, since its commas have no quotes | read |
+| A CSV file with comments above its header | told to set `field` | told to delete those lines |
+| JSON that wraps its array, or has a bare list of messages on each line | told to set `field`, which cannot help | told the true cause |
+
+Skipping a title was rejected, since a title cannot be told from the name of a column. Trying each chat format also showed that [Gemini's system instruction was left out](bugs/gemini-system-instruction.md).
