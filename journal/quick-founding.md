@@ -68,11 +68,24 @@ These are single readings of processor time in the main process, for the Llama o
 | Never mapping memory | 14.9 s against 17.5, but the peak rises from 1.56 to 1.92 GB |
 | Torch's huge pages | 18.7 s against 17.5 |
 
+## A second pass
+
+These readings are from an AMD processor with bfloat16, at loads of 40 to 100 on 32 cores.
+
+| Change | What it gains by itself |
+|---|---|
+| A build draws no random weights. It was meant not to, but transformers wraps torch's functions, and so the check for them never matched | A build of 135M takes 0.20, 0.32 and 0.47 s of processor time, against 2.67, 1.09 and 0.85 in turns. `init` makes several builds, and so does every peer and export |
+| A small model's second process runs beside the founder | The founder had waited 4.1 s of 30 for it, for a Llama of 3M. Large models still take turns, since both processes would hold a batch's activations |
+| A small model is timed before its forecast | No time is gained, and it costs one more build. There is one forecast, where two had differed twofold |
+| Plain PyTorch is [really timed in bfloat16](bugs/worth-is-too-hopeful.md#plain-pytorch-was-never-timed-in-bfloat16) | For LoRA on 135M, the plain gradient takes 0.80 to 0.87 of the exact one's time, where it had seemed to take 1.50 to 1.72. The untimed guess is 0.75 |
+| Windows of equal length get one trial fewer, and the count of idle cores takes 0.1 s in place of 0.25 | Not measured apart |
+
+Torch's huge pages were tried again. A gradient of the Llama of 3M, whose scores fill 100 MB, fell from 351 and 367 ms to 176 and 210, and `init` saved 2 to 3 s of system time.
+They stay off. Set for `init` alone, they would make its forecast too hopeful for peers. For peers, their cost in memory has not been measured.
+
 ## Left open
 
-- The aim of 3 minutes for 135M on 32 idle cores is still not shown, since no idle machine was free. Nobody has timed 1.3B.
-- A small `init` misses its 10 s. It took 18 s on a busy machine. Importing torch and transformers alone takes 4.8 s of processor time, and the
-  tokenizer and the data take 2 to 4.5 s.
-- `export` of a 2 MB adapter takes 11 s on a busy machine. About 4.5 s are imports, 2 s the model and 4 s the held-out loss. That loss
-  keeps a diverged model from being exported, so it stays. An existing folder is refused in 0.5 to 1 s.
-- The second process could compute while the founder does, which would save up to its 15 s. Both would then hold a batch's activations at once. That was not tried.
+- A script's `init` imports torch three times in a row: in the founder, in the second process and in the process that runs the loop. That was 16 s of 23 for the digits example. Starting them early would import torch before the script does, which changes what a script's own settings act on.
+- Python takes 1 to 2 s to shut down with torch and transformers loaded. Skipping that would also skip a task's own clean-up.
+- `export` still measures the held-out loss, since that keeps a diverged model from being exported.
+- `init` counts idle cores once. If the machine then fills up, its threads wait for each other: with about ten threads, 135M was only two thirds done after 7 minutes, and four threads had taken 317 s for all of it.
