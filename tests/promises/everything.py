@@ -17,11 +17,20 @@ from pathlib import Path
 
 HERE = Path(__file__).absolute().parent
 LAST_OF_FORMAT_6 = "8c65cc67"
-AFTER_MIGRATION = "--occasions mixture amendment seats pruning snapshot sign_up partition blackout"
 LANES = (
-    {"load-steps": "load.py {dir} --counted --peers 14 --seed {seed}"},
-    {"load-rounds": "load.py {dir} --counted --peers 10 --way rounds --seed {seed}"},
-    {"migration": "load.py {dir} --migrate-from {earlier} --peers 8 --seed {seed} " + AFTER_MIGRATION},
+    {
+        "load-steps": "load.py {dir} --counted --peers 14 --seed {seed}"
+        " --attacks unpunishable sign-flip cry-wolf bad-slice fuzz",
+    },
+    {
+        "load-rounds": "load.py {dir} --counted --peers 10 --way rounds --seed {seed}"
+        " --attacks sign-flip cry-wolf false-history",
+    },
+    {
+        "migration": "load.py {dir} --migrate-from {earlier} --peers 8 --seed {seed}"
+        " --attacks drift two-blocks --occasions mixture amendment seats pruning snapshot sign_up"
+        " partition blackout",
+    },
     {
         "steps-2": "schedule.py {dir} --peers 2 --seed {seed}",
         "rounds-3": "schedule.py {dir} --peers 3 --way rounds --seed {seed}",
