@@ -880,10 +880,10 @@ Somebody who made none of these changes read them.
 | `test_large_rounds.py` | Each batch sleeps for 0.1 s | **Accepted, as strict.** The old test was wrong. It demanded that every member computes, but the pace rightly leaves out one of four members that seems four times slower. The assertions are unchanged, and none is about speed. The old form passed 6 of 6 times on an overloaded machine, so the sleep hides no regular failure. A peer that times its first batch badly can still lose its work for a short run |
 | `scripts/test-stages` | 10 workers for real tests on 32 cores, in place of 16 | **Accepted, but it mends nothing.** No test's limit, workload or seed changed, and the three tests that had failed were mended one by one. With fewer workers, other tests that assume a speed will show more rarely. The fault tests therefore no longer get their load from the suite, but only from `tests/promises/everything.py` |
 
-The sleep in `test_large_rounds.py` was later taken out again, which restores the old workload. A member that its first time leaves out of the crews now times another batch at once, and no longer four steps later. `test_one_slow_first_timing_keeps_a_member_out_of_the_crews_for_two_steps_at_most` fails without that. We also tried to time every short first batch twice. Members then got ready at scattered moments, and one that came back slowed a step.
+The sleep in `test_large_rounds.py` was later taken out again, which restores the old workload. A member that its first time leaves out of the crews now times another batch at once, and no longer four steps later. `test_one_slow_first_timing_keeps_a_member_out_of_the_crews_for_two_steps_at_most` fails without that. We also tried to time every short first batch twice. Members then got ready at scattered moments, and one that came back slowed a step. The second reader confirmed that the file is again as it was before the sleep, and had been wrong to blame the test alone.
 
 ### Release 0.5.0: the model card
 
 | Test | Change | Verdict |
 |---|---|---|
-| `test_a_card_has_the_runs_facts_and_the_command_that_checks_them` | A member without a name has "no name given" in its cell, which was empty. The card must also explain how a crew is credited | The card's words changed on purpose, and the test demands more |
+| `test_a_card_has_the_runs_facts_and_the_command_that_checks_them` | A member without a name has "no name given" in its cell, which was empty. The card must also explain how a crew is credited | The card's words changed on purpose, and the test demands more. A second reader agrees |
