@@ -4,7 +4,7 @@ import copy
 import time
 import timeit
 from collections.abc import Iterator
-from itertools import islice, product
+from itertools import islice, product, starmap
 from statistics import median
 from typing import Any, NamedTuple
 
@@ -131,11 +131,12 @@ def _has_bfloat16() -> bool:
     return seconds(torch.ones(256, 256).bfloat16()) < 2 * seconds(torch.ones(256, 256))
 
 
-def quickest(task: Any, recipe: Recipe) -> tuple[float, Kernels]:
-    """The median seconds of a step, with the kernels that make them least."""
-    choices = [Kernels(*choice) for choice in product({False, _has_bfloat16()}, (False, True))]
-    # Each is tried twice, in turns, so that a busy moment cannot rule out the best.
-    kernels = min(2 * choices, key=lambda each: min(Loop(task, recipe._replace(batches=1), each).steps(3)))
+def quickest(task: Any, recipe: Recipe, kernels: Kernels | None = None) -> tuple[float, Kernels]:
+    """The median seconds of a step, with the kernels that make them least unless those are given."""
+    if kernels is None:
+        choices, one = product({False, _has_bfloat16()}, (False, True)), recipe._replace(batches=1)
+        # Each is tried twice, in turns, so that a busy moment cannot rule out the best.
+        kernels = min(2 * [*starmap(Kernels, choices)], key=lambda each: min(Loop(task, one, each).steps(3)))
     return median(Loop(task, recipe, kernels).steps(TIMED_STEPS)), kernels
 
 

@@ -64,7 +64,7 @@ MODELS = {
         (Recipe("muon", 0.04, 4, 0.9, 0.03, 0.13),),
     ),
     "lora": Model(
-        "hf", {"batch": 2, "model": "distilbert/distilgpt2", "lora": {}}, 60, (100, 200, 400),
+        "hf", {"batch": 2, "model": "distilbert/distilgpt2", "lora": {}}, 120, (100, 200, 400),
         (Recipe("adamw", 0.004, 1, 0.9, 0.01), Recipe("muon", 0.005, 1, 0.9, 0.01)),
         mbit=(1000, 1000), delay_ms=(1, 1),
     ),
@@ -77,7 +77,6 @@ RACES = {
     "attacked": ("llama:28:4",),
     "friends": ("llama:4", "rules.least_signers = 1"),
     "lora": ("lora:8", LORA_RATE),
-    "lora-quick": ("lora:8", LORA_RATE, "rules.step_batches = 4", 'task.products = "quick"'),
 }
 """Each is a run, and any lines for its scenario."""
 
@@ -137,8 +136,9 @@ class Rival:
 
     def time_steps(self) -> None:
         recipes = *MODELS[self._name].recipes, *(trial.recipe for trial in self._known())
-        for key in {(recipe.optimizer, recipe.batches) for recipe in recipes}:
-            found = quickest(self._task, Recipe(key[0], 1e-3, key[1], 0.9, 0.1))
+        for key in sorted({(recipe.optimizer, recipe.batches) for recipe in recipes}):
+            chosen = (kernels for (name, _), (_, kernels) in self._times.items() if name == key[0])
+            found = quickest(self._task, Recipe(key[0], 1e-3, key[1], 0.9, 0.1), next(chosen, None))
             self._times[key] = min(found, self._times.get(key, found))
 
     def _timed(self, optimizer: str, batches: int) -> tuple[float, Kernels]:
@@ -202,8 +202,13 @@ def foretold(run: Run, shards: Path, expected: Expectation) -> dict[str, float]:
     stopwatch.time(task, task.initial(), 0)
     expected = expected.measured(stopwatch)
     forecast = Forecast.of(run, expected, "internet")
-    worth = forecast.worth(run.task.local_steps, run.steps, run.precision)
-    return {"worth": worth, "timed gradient": stopwatch.seconds, "plain share": stopwatch.plain_share}
+    plan = run.task.local_steps, run.steps, run.precision
+    return {
+        "forecast": forecast.run_seconds(*plan),
+        "worth": forecast.worth(*plan),
+        "timed gradient": stopwatch.seconds,
+        "plain share": stopwatch.plain_share,
+    }
 
 
 def race(given: argparse.Namespace, run: str, lines: list[str], rival: Rival) -> dict[str, object]:
@@ -236,7 +241,6 @@ def race(given: argparse.Namespace, run: str, lines: list[str], rival: Rival) ->
     figures = {
         "loss": report["last_loss"],
         "training": end - up,
-        "forecast": founded.steps * founded.step_seconds,
         "one core": alone,
         "sooner": alone / (end - up),
         "whole": end - began,
@@ -246,7 +250,8 @@ def race(given: argparse.Namespace, run: str, lines: list[str], rival: Rival) ->
         "task CPU": report["task_cpu_seconds_per_peer_step"],
         "one core's batch": rival.seconds_for_batch(),
     } | foretold(founded, home_of(folder, 0).shards, Expectation(int(peers), **expect))
-    plan = {"run": run, "steps": f"{founded.steps} x {founded.task.local_steps}"}
+    sizes = founded.steps, founded.rules.workload.step_batches, founded.task.local_steps
+    plan = {"run": run, "seed": given.seed, "steps": " x ".join(map(str, sizes))}
     plan |= {key: report[key] for key in ("suspended", "banned")}
     return plan | {key: float(f"{value:.4g}") for key, value in figures.items()}
 

@@ -5,6 +5,7 @@ import pytest
 from swarmgrad.node.setup.founding import outline
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.numeric.specs import Precision
+from swarmgrad.tasks.founding.stopwatch import Stopwatch
 
 pytest.importorskip("torch")
 
@@ -27,7 +28,10 @@ def test_single_steps_and_rounds_get_eight_bits(tmp_path, kind, local_steps, pee
         pytest.importorskip("tests.tasks.test_hf_architectures").save(tmp_path / "model", "llama")
     (tmp_path / "text.txt").write_text("".join(f"{n} squared is {n * n}.\n" for n in range(2000)))
     task = f"[task]\n{TASKS[kind]}local_steps = {local_steps}\n"
-    (tmp_path / "run.toml").write_text(f'name = "n"\nsteps = 20\n{task}[expect]\npeers = {peers}\n')
-    run = outline(RunFile(tmp_path / "run.toml").charter(tmp_path / "shards"), tmp_path / "shards")
+    (tmp_path / "run.toml").write_text(
+        f'name = "n"\nsteps = 20\n{task}[expect]\npeers = {peers}\ngradient_seconds = 1\n'
+    )
+    shards = tmp_path / "shards"
+    run = outline(RunFile(tmp_path / "run.toml").charter(shards), shards, lambda _: None, Stopwatch())
     assert run.calibration.floats > 1 << 14, "short vectors have always had eight bits"
     assert run.precision == Precision(8, 8)

@@ -15,6 +15,7 @@ from swarmgrad.node.compute import leftovers
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity, ledger_size
+from swarmgrad.node.setup.advice import remedies
 from swarmgrad.node.setup.choice import best_rounds
 from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.runfile import RunFile
@@ -88,6 +89,52 @@ def test_a_round_is_no_longer_than_pays_and_a_run_has_twenty():
 )
 def test_a_step_has_about_a_batch_for_each_member_that_is_awake(expected, step_batches, job_batches):
     assert forecast(1000, **expected).workload(1) == Workload(step_batches, job_batches)
+
+
+@pytest.mark.parametrize(
+    ("expected", "batches"),
+    [({"peers": 8}, 4), ({"peers": 8, "device": "gpu"}, 8), ({"peers": 100}, 12), ({}, 2)],
+)
+def test_an_adapter_on_processors_gets_one_batch_for_each_crew(expected, batches):
+    task = TaskSpec("hf", {"batch": 2, "context": 128, "model": "base", "lora": {}})
+    planned = Forecast(Expectation(**expected), "internet", Rules(), task, ())
+    assert planned.workload(1).step_batches == batches
+    assert dataclasses.replace(planned, step_batches=6).workload(1).step_batches == 6
+
+
+def test_the_run_begins_with_a_held_out_loss():
+    task = TaskSpec("hf", {"batch": 2, "context": 128, "validation_batches": 32})
+    planned = Forecast(Expectation(8, gradient_seconds=1), "internet", Rules(), task, forecast(1000).tensors)
+    assert planned.run_seconds(1, 10, Precision()) == pytest.approx(
+        16 + 10 * planned.step_seconds(1, Precision())
+    )
+
+
+def test_the_upload_that_is_foretold_for_a_lone_crew_covers_a_member_who_is_left_out():
+    planned, bits = forecast(1_000_000, peers=3, gradient_seconds=0.2), Precision(8, 8)
+    swarm = WatchedSwarm(3, floats=1_000_000, precision=bits, rules={"workload": planned.workload(1)})
+    swarm.advance(3)
+    sends = swarm.sent(object)
+    swarm.advance(8)
+    sent = sum(len(send.to) * send.blob.size for _, send, _ in sends if send.blob) / 8 / 2
+    assert 0 < sent <= planned.upload_bytes(1, bits) < 1_000_000
+
+
+@pytest.mark.parametrize(("length", "is_named"), [("steps = 400", True), ("epochs = 400", False)])
+def test_init_names_the_steps_at_which_rounds_learn_as_much_as_single_steps(tmp_path, length, is_named):
+    lines = []
+    assert charter(tmp_path, f"{length}\n{TEXT}{SLOW}", report=lines.append).task.has_rounds
+    named = re.findall(r"For the same loss, set steps = (\d+)\.", " ".join(lines))
+    assert [400 < int(steps) < 3 * 400 * 1.5 for steps in named] == [True] * is_named
+
+
+def test_the_advice_for_a_script_is_to_share_its_step_among_the_crews():
+    task = TaskSpec("train.py:make", script_optimizer=OptimizerSpec())
+    expected = Expectation(16, gradient_seconds=60)
+    planned = Forecast(expected, "internet", Rules(), task, forecast(1000).tensors, step_batches=1)
+    worth, change = remedies(planned, 1000, Precision())[0]
+    assert "step_batches = 5" in change and "batch_size divided" in change
+    assert worth == pytest.approx(5 * planned.worth(1, 1000, Precision()), rel=0.1)
 
 
 @pytest.mark.parametrize(("peers", "length"), [(4, 1), (16, 1), (40, 1), (100, 1), (16, 8), (40, 8)])

@@ -220,7 +220,8 @@ def _foretell(charter: Charter, planned: Run, stopwatch: Stopwatch) -> None:
     computing = f"{duration(gradient)} for a gradient" if gradient else "without the time for gradients"
     say(f"{heading} for {swarm}, and {computing}:")
     sent = f"about {capacity.amount(upload)} of upload" if upload else "hardly any upload"
-    say(f"a step takes {duration(step)} and {sent}, and the run {duration(steps * step)}.")
+    whole = forecast.run_seconds(length, steps, precision)
+    say(f"a step takes {duration(step)} and {sent}, and the run {duration(whole)}.")
     if (counted := forecast.counted_batches(length)) < (full := planned.rules.workload.step_batches):
         say(f"These crews fill only {counted:,} of a step's {full:,} places: lower step_batches.")
     if gradient:

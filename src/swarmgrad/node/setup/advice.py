@@ -23,8 +23,18 @@ def remedies(forecast: Forecast, steps: int, precision: Precision) -> list[tuple
     if length == 1 and is_from_scratch(forecast.task) and (rounds := best_rounds(unsized, steps)):
         change = f"with local_steps = {rounds.length} under [task], and any `steps` divided by that"
         found.append((rounds.worth, change))
-    least = LEAST_GAIN * forecast.worth(length, steps, precision)
-    return sorted((each for each in found if each[0] >= least), reverse=True)
+    worth = forecast.worth(length, steps, precision)
+    if forecast.task.script_optimizer and forecast.step_batches == SCRIPT_BATCHES:
+        change = f"with step_batches = {forecast.crews} under [rules], and batch_size divided by that"
+        found.append((worth * _gain_of_sharing(forecast, precision), change))
+    return sorted((each for each in found if each[0] >= LEAST_GAIN * worth), reverse=True)
+
+
+def _gain_of_sharing(given: Forecast, precision: Precision) -> float:
+    """If the crews share a script's batch, the run learns the same, and only its steps get shorter."""
+    part = structs.replace(given.expected, gradient_seconds=(given.gradient_seconds or 0) / given.crews)
+    shared, length = replace(given, expected=part, step_batches=given.crews), given.task.local_steps
+    return given.step_seconds(length, precision) / shared.step_seconds(length, precision)
 
 
 def _changes(given: Forecast) -> Iterator[tuple[Forecast, str]]:

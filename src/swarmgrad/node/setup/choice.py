@@ -1,6 +1,7 @@
 """The way of training that reaches a loss soonest, for a run whose organizer has left that open."""
 
 import dataclasses
+from bisect import bisect_left
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -62,9 +63,12 @@ def best_rounds(forecast: Forecast, gradients: int) -> Rounds | None:
 
 
 def with_best_rounds(
-    given: Forecast, shards: Path, gradients: int, report: Callable[[str], None]
+    given: Forecast, shards: Path, gradients: int, report: Callable[[str], None], *, by_epochs: bool = False
 ) -> Forecast:
-    """For a task that has none yet. Unless links are fast this builds the model, and may regroup the data."""
+    """For a task that has none yet. Unless links are fast this builds the model, and may regroup the data.
+
+    A run whose length is given `by_epochs` reads the same data in rounds as in single steps.
+    """
     spec, fast = given.task, given.network != "internet" and not given.expected.names_links
     # A fine-tune, and a classifier with a long tail, learn worse in rounds than in PyTorch.
     if fast or not given.gradient_seconds or not (is_from_scratch(spec) or spec.name == "synthetic"):
@@ -77,21 +81,24 @@ def with_best_rounds(
         if not (best and may_be_exact(spec, task)):
             return given
     chosen, length = dataclasses.replace(given.with_joined_batches(), step_batches=best.batches), best.length
-    _explain_rounds(length, best.batches, given, report)
+    _explain_rounds(length, chosen, given, report)
+    if not by_epochs and (needed := _gradients_to_match(gradients, given, chosen, length)) > gradients:
+        report(f"Rounds read less data than single steps would. For the same loss, set steps = {needed}.")
     dataset = spec.dataset and regrouped(spec.dataset, shards, length * given.joined)
     spec = replace(chosen.task, local_steps=length, dataset=dataset, counts_gradients=True)
     return dataclasses.replace(chosen, task=spec)
 
 
-def _explain_rounds(length: int, rounds: int, given: Forecast, report: Callable[[str], None]) -> None:
+def _explain_rounds(length: int, chosen: Forecast, given: Forecast, report: Callable[[str], None]) -> None:
     report(
         f"Single steps would reach a loss later, so peers will take {length} of this file's steps "
         "for each exchange. To overrule that, set local_steps under [task]."
     )
     larger = f", each on {given.joined} of this file's batches at a time" * (given.joined > 1)
-    share = rounds * given.joined / given.workload(1).step_batches
-    report(
-        f"A step will have {count(rounds, 'such round')}{larger}. "
-        f"The run will read {share:.0%} of the data that single steps would."
-    )
-    report("Rounds learn less from the same data. For the same loss, allow up to half as much more.")
+    report(f"A step will have {count(chosen.step_batches, 'such round')}{larger}.")
+
+
+def _gradients_to_match(gradients: int, single: Forecast, rounds: Forecast, length: int) -> int:
+    """How many of the file's steps teach as much in rounds as `gradients` of them would in single steps."""
+    goal = single.taught(1, gradients) / single.joined
+    return length * bisect_left(range(1 << 40), goal, 1, key=lambda steps: rounds.taught(length, steps))

@@ -34,6 +34,8 @@ PLAIN_SHARES = {"exact": 0.75, "float64": 1 / 3}
 """Of a gradient's time, that one machine would take in PyTorch's own arithmetic, if nobody timed it."""
 BUSY_SLOWDOWN = 1.2
 """A step waits for the slowest of many busy processors, which also measure the held-out loss."""
+HELD_OUT_SHARE = 0.5
+"""Of a gradient's time, that a held-out batch takes. Every peer measures the loss before its first step."""
 UNCERTAINTY = 1.3
 """The worth is no better than this."""
 FEWEST_ROUNDS = 20
@@ -145,8 +147,20 @@ class Forecast:
         turnout = self.expected.turnout(self.rules)
         plan = workload.of_rounds if length > 1 else workload.of_single_steps
         awake = max(1, int(turnout.awake)) if turnout else None
-        chosen = plan(self.rules, self.peers, awake, self.step_batches)
+        crews = workload.crews(self.rules, self.peers, awake or self.peers)
+        batches = self.step_batches or (crews if length == 1 and self._has_short_exchanges else 0)
+        chosen = plan(self.rules, self.peers, awake, batches)
         return structs.replace(chosen, job_batches=self.job_batches or chosen.job_batches)
+
+    @property
+    def _has_short_exchanges(self) -> bool:
+        """An adapter is sent far sooner than a processor computes its gradient.
+
+        A second batch for each crew would then nearly double a step's time, and teach far less than a second
+        step. So such a run gets one batch for each crew, if it says how many will come (journal/worth.md).
+        """
+        is_adapter = self.task.name == "hf" and self.task.options.get("lora") is not None
+        return is_adapter and self.expected.device == "cpu" and bool(self.expected.peers)
 
     @property
     def crews(self) -> int:
@@ -211,8 +225,14 @@ class Forecast:
         return min(self.workload(length).step_batches, self.crews * self._job_batches(length))
 
     def upload_bytes(self, length: int, precision: Precision) -> int:
-        """A member passes on as much as it gets: other crews' inputs to its column, and their slices."""
+        """A member passes on as much as it gets: other crews' inputs to its column, and their slices.
+
+        A lone crew exchanges nothing, but sends each step to the members whom it does not need to wait for.
+        """
         size, jobs = Codec(self.floats, 1, precision).size, min(self.crews, self.counted_batches(length))
+        if self.crews == 1:
+            needed = workload.crew_size(self.rules, self.peers, self.peers)
+            return round(size("slice") * (self.peers - needed) / needed)
         return round((size("input") * jobs / self.crews + size("slice")) * (1 - 1 / self.crews))
 
     def step_seconds(self, length: int, precision: Precision) -> float:
@@ -224,13 +244,21 @@ class Forecast:
         ahead = min(computing, VOTING_TRIPS * self.round_trip_seconds) if length == 1 else 0
         return computing - ahead + sending + besides
 
-    def worth(self, length: int, steps: int, precision: Precision) -> float:
-        """How many times as long one such machine would take to the run's loss, in plain PyTorch."""
+    def run_seconds(self, length: int, steps: int, precision: Precision) -> float:
+        held_out = self.task.options.get("validation_batches", 0) if self.tokens else 0
+        first_loss: float = HELD_OUT_SHARE * held_out * (self.gradient_seconds or 0)
+        return first_loss + steps * self.step_seconds(length, precision)
+
+    def taught(self, length: int, steps: int) -> float:
+        """How many batches one machine would need to reach the run's loss."""
         counted, tokens = self.counted_batches(length), self.tokens or FEWEST_TOKENS
         excess = learning.excess_of_rounds(counted, steps, self._knee) if length > 1 else 1
         if is_from_scratch(self.task) and not self._has_muon(length):
             excess *= learning.ADAMW_EXCESS
-        batches = learning.taught(steps * length, counted, tokens, excess)
+        return learning.taught(steps * length, counted, tokens, excess)
+
+    def worth(self, length: int, steps: int, precision: Precision) -> float:
+        """How many times as long one such machine would take to the run's loss, in plain PyTorch."""
         share = self.expected.plain_share or PLAIN_SHARES.get(self.task.arithmetic or "exact", 1)
-        alone = batches * (self.gradient_seconds or 0) * share
-        return alone / (steps * self.step_seconds(length, precision))
+        alone = self.taught(length, steps) * (self.gradient_seconds or 0) * share
+        return alone / self.run_seconds(length, steps, precision)
