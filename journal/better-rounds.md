@@ -43,7 +43,7 @@ In 20 rounds, these gained under 0.015 or lost: an outer momentum that rises or 
 
 ## In the product
 
-`benchmarks/replay.py` uses the real arithmetic, rounding and slices.
+`journal/replay.py` uses the real arithmetic, rounding and slices.
 
 | Model | Crews, rounds and local steps | Before | Tuned, ending at a tenth | **Tuned, ending at zero** |
 |---|---|---|---|---|

@@ -90,5 +90,5 @@ and is 6.7 times as fast. The aim was 1.5 times `all_reduce`, which has no prote
 
 ```sh
 swarmgrad local --task synthetic --peers 128 --floats 10000000 --steps 20
-python benchmarks/reference.py --method all_reduce --peers 128 --floats 10000000 --steps 3
+python journal/reference.py --method all_reduce --peers 128 --floats 10000000 --steps 3
 ```

@@ -4,7 +4,7 @@ The bound is 1% over fp32 in one process, at 16 peers and 500 steps, as the mean
 
 | Run | Seed 0 | Seed 1 | Seed 2 | Mean |
 |---|---|---|---|---|
-| fp32, the swarm's batches (`benchmarks/learning.py`) | 1.5978 | 1.6027 | 1.6109 | 1.6038 |
+| fp32, the swarm's batches (`benchmarks/learning.py`, last in 9b1f7fe0) | 1.5978 | 1.6027 | 1.6109 | 1.6038 |
 | real swarm, 3/3/3 bits, auditors excused from their gradients | 1.6152 | 1.6183 | 1.6201 | +0.87% |
 | the same at 4/4/4 bits | 1.6202 | | | |
 | real swarm, 3/3/4 bits, nobody excused | 1.6087 | 1.6184 | 1.6127 | +0.59% |

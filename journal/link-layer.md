@@ -4,7 +4,7 @@ At 128 peers and 10M floats a peer moves 35 MB each way in a step that has 170 m
 handles about 150 messages each way in 70 ms. Earlier measurements ruled out QUIC and libp2p (8 to 158
 CPU-s per GB) and TLS (220 KB and 7 ms a connection), which left Noise over TCP.
 
-Figures are from `benchmarks/transport.py`: four processes on loopback, on a 32-core EPYC VM whose load
+Figures are from `journal/transport.py`: four processes on loopback, on a 32-core EPYC VM whose load
 average from other work was about 30. Trust the ratios.
 
 ## Where the CPU goes

@@ -11,7 +11,7 @@ Runs of real peers are of commit 1826220, and simulated ones of aeb2a5d.
 ## Learning
 
 `python benchmarks/learning.py loss TEXT` trains the default `text` model for 500 steps on 16 real peers, and in one
-process with PyTorch's fp32 AdamW on the same batches and schedule.
+process with PyTorch's fp32 AdamW on the same batches and schedule. That script was last in commit 9b1f7fe0.
 
 | Held-out loss | Seed 0 | Seed 1 | Seed 2 | Mean |
 |---|---|---|---|---|

@@ -7,7 +7,7 @@ Fewer bits count only if the loss stays within 0.5%, and steering within its bou
 
 ## The loss
 
-`python benchmarks/text_slices.py adamw muon --rules nothing-cut product product-6-bits product-8-6-bits product-4-bits` trains a transformer of width 48 for 300 steps.
+`python journal/text_slices.py adamw muon --rules nothing-cut product product-6-bits product-8-6-bits product-4-bits` trains a transformer of width 48 for 300 steps.
 Each cell is the excess held-out loss over training without rounding, as the mean of three seeds, and then the worst seed.
 
 | Bits of inputs and slices | AdamW | Muon |
@@ -19,7 +19,7 @@ Each cell is the excess held-out loss over training without rounding, as the mea
 
 With width 128 and three layers under AdamW, six bits were 0.13% worse than eight over four seeds. The single seeds gave +0.63%, -0.52%, -0.01% and +0.42%, so that mean is uncertain by about 0.25%.
 
-`python benchmarks/slice_rules.py learn --rules product product-6-bits` has [twelve small problems](slices.md#learning) without a false input. On eleven, six bits were at most 0.02 points worse than eight.
+`python journal/slice_rules.py learn --rules product product-6-bits` has [twelve small problems](slices.md#learning) without a false input. On eleven, six bits were at most 0.02 points worse than eight.
 On `steep` they were 0.9 points worse, where one seed differs from the next by 8 points.
 
 ## Steering

@@ -41,7 +41,7 @@ The first design of format 7 left open what its radii follow, so the crews row f
 
 ## Learning
 
-`python benchmarks/slice_rules.py learn` gives the excess loss in percent over plain PyTorch on the same batches, as the mean of three seeds. B is 4, and the number of columns changes in every step, between 1 and 15.
+`python journal/slice_rules.py learn` gives the excess loss in percent over plain PyTorch on the same batches, as the mean of three seeds. B is 4, and the number of columns changes in every step, between 1 and 15.
 
 | Scene | Task |
 |---|---|
@@ -91,7 +91,7 @@ The format6 rows were measured at 0286e299, and that rival has since left the be
 
 ## A language model, Muon and rounds
 
-`python benchmarks/text_slices.py adamw muon rounds` trains a transformer of two layers and width 48 on the built-in text, with B = 4. It takes 300 single steps, or 30 rounds of 10 local steps under Muon. Each cell gives the excess held-out loss over nothing-cut as the mean of three seeds, and then the width: the median radius over its honest slice, in the middle third of the run. The seeds themselves differ by 0.7 to 2%.
+`python journal/text_slices.py adamw muon rounds` trains a transformer of two layers and width 48 on the built-in text, with B = 4. It takes 300 single steps, or 30 rounds of 10 local steps under Muon. Each cell gives the excess held-out loss over nothing-cut as the mean of three seeds, and then the width: the median radius over its honest slice, in the middle third of the run. The seeds themselves differ by 0.7 to 2%.
 
 | Rule, and bits of inputs and slices | AdamW | Muon | Rounds |
 |---|---|---|---|
@@ -111,7 +111,7 @@ The format6 rows were measured at 0286e299, and that rival has since left the be
 
 ## A captured ring
 
-`python benchmarks/slice_rules.py capture` trains honestly for 170 steps, and then forges every slice to push the weights in one direction. The distances are in honest steps, from one seed. The width is the median radius over the length of its honest slice, with 15 columns and under SGD.
+`python journal/slice_rules.py capture` trains honestly for 170 steps, and then forges every slice to push the weights in one direction. The distances are in honest steps, from one seed. The width is the median radius over the length of its honest slice, with 15 columns and under SGD.
 
 | Rule | Width: tails, statistics | SGD on tails, after 1, 10 and 50 steps | AdamW on tails | SGD on statistics, after 1 step |
 |---|---|---|---|---|

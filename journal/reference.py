@@ -1,6 +1,6 @@
 """The two rivals that the swarm is measured against, one process per peer on torch.distributed with gloo.
 
-    python benchmarks/reference.py --method btard --peers 16 --floats 10_000_000 --steps 5
+    python journal/reference.py --method btard --peers 16 --floats 10_000_000 --steps 5
 
 `btard` is the aggregation of yandex-research/btard, written from a description of it. `all_reduce` is
 the unprotected limit. Neither pays for encryption, audits, disk writes or an optimizer.

@@ -1,6 +1,6 @@
 """The rules of slice_rules.py on a small language model: under AdamW, under Muon, and in local rounds.
 
-    python benchmarks/text_slices.py rounds --rules nothing-cut product product-2-bits --seeds 3
+    python journal/text_slices.py rounds --rules nothing-cut product product-2-bits --seeds 3
 
 For each rule it prints the held-out loss of each seed, and the mean excess over the first rule. Then come the
 usual radius as a multiple of its honest slice, and the share of steps in which the median slice was cut. A

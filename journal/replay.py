@@ -1,6 +1,6 @@
 """What held-out loss does a run file reach? One process stands for a calm swarm, so load changes nothing.
 
-    python benchmarks/replay.py run.toml --jobs 4
+    python journal/replay.py run.toml --jobs 4
 
 The run is founded as by `init` at a public address. Its batches, arithmetic, rounding, clipping and
 optimizers are the product's. With `--unprotected` each step takes the plain mean at 8 bits, with no radius.

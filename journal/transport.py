@@ -1,9 +1,9 @@
 """CPU cost of the transport: every peer, in a process of its own, sends to every other, step by step.
 
-python benchmarks/transport.py bulk     # 35 MB each way per peer and step, in 1 MB blobs
-python benchmarks/transport.py small    # 150 messages each way, half of them with 15 KB
-python benchmarks/transport.py links    # handshake time and memory of 100 links
-python benchmarks/transport.py urgent   # how long a vote waits behind bulk data on a home link
+python journal/transport.py bulk     # 35 MB each way per peer and step, in 1 MB blobs
+python journal/transport.py small    # 150 messages each way, half of them with 15 KB
+python journal/transport.py links    # handshake time and memory of 100 links
+python journal/transport.py urgent   # how long a vote waits behind bulk data on a home link
 """
 
 import argparse

@@ -1,8 +1,8 @@
 """Which rule should clip the inputs and set the radii? See journal/slices.md.
 
-    python benchmarks/slice_rules.py learn --seeds 3 --jobs 3
-    BATCHES=16 python benchmarks/slice_rules.py learn --scenes rare liar
-    python benchmarks/slice_rules.py capture --rules product crews
+    python journal/slice_rules.py learn --seeds 3 --jobs 3
+    BATCHES=16 python journal/slice_rules.py learn --scenes rare liar
+    python journal/slice_rules.py capture --rules product crews
 
 Everything runs in one process. `learn` prints each rule's excess loss over plain PyTorch on the same batches.
 `capture` prints how far a ring that forges every slice moves the trained weights.
