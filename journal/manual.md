@@ -47,3 +47,28 @@ These left the threat model because each is a detail of a risk that it names. Th
 - Every peer keeps a ban's exhibits up to 1 MiB, except those of a wrong slice in a swarm of over 100. Jurors keep the rest.
 - A swarm of two or three pauses if a peer vanishes without giving up its seat, until that peer returns.
 - A leader learns its beacon first, and may give up a few turns to get another. One that signs two blocks under two start-up numbers looks like one that restarted from an old disk.
+
+## A first reading
+
+The rewritten specification was then tested on a reader, which was a model that had seen neither the source nor any other page. It read the page once, and explained the protocol in its own words.
+It was asked for one step from start to end, for why each promise holds, and for what happens under four kinds of failure. The explanation was judged correct, by another model that knew the source.
+
+| Question | How it went | Change |
+|---|---|---|
+| A step, why lies do not count, why models agree, why bans are just | The overview, the worked step and the arguments were enough | none |
+| Why a saved step is not lost | The page did not say when a peer may delete slices | One sentence in the argument |
+| A silent member, a liar, a censoring leader, 40% of the voters gone | The answers had to be assembled from about ten rules. The last was partly a guess | The table "What happens if" |
+| How far a captured crew can move a step | Not answered. The reader deduced that it can replace the whole step, and found "at most the radius" too comforting | The specification and the threat model now say so |
+
+The reader listed 34 passages that it had to read twice, and about 25 words that were used before they were explained. The commonest causes were these:
+
+- A rule gave no reason, as for the mark in `/dev/shm` or the limit on changing seats.
+- A common word had a second meaning, as in "a run of neighbours", "up to some time" and "they order each".
+- A pronoun had two possible owners.
+- Roll, census, voters and ring were each defined, but no sentence said how they nest.
+
+Most of those passages were rewritten. No second reader has tried the new text. The reader never consulted the glossary, so terms that only one rule uses were removed from it. To keep the manual under 22,000 words, the table of an attack's hooks was left to `lab/attacks/base.py`, and these policies left the specification:
+
+- **Proposing** (`consensus/leader`). A leader proposes at once if it has a complete plan or step, or if a phase is closing. Changes of seats wait briefly, and most other entries wait for the next tick. Otherwise attackers could use up the honest leaders' turns.
+- **Stopping** (`leaving`, `lingering`). A leaving peer votes until its seat is gone, and serves its last step until others have stored it. After a run's end, a peer stays a little for members that lack the model.
+- **Damage** (`sync/mender`, `sync/full_disk`, `sync/rivals`). A peer fetches damaged blocks again, and casts no vote while its disk is full. It warns its owner if a neighbour proves that the run has a second ledger.
