@@ -196,7 +196,7 @@ These record what was found in the code of their day, so their lists of open poi
 | Mechanisms and sleeping members in format 6 | [Mechanisms](mechanisms.md), [Days and nights](nights.md) |
 | Models of cost | [Cost model](cost-model.md), [What the simulator charges for](simulated-costs.md) |
 | Attacks on earlier formats | [Hostile peers](hostile-peers.md), [Robustness, measured](robustness-figures.md), [A walk through all messages](walk.md), [Protocol review](protocol-review.md), [Second protocol review](second-protocol-review.md), [Third protocol review](third-protocol-review.md), [Review of lost disks](review-of-lost-disks.md), [Review of trials](review-of-trials.md), [Attacking the rules of format 6](review-of-format-6-rules.md) |
-| Learning as PyTorch does | [Learning gap](learning-gap.md), [Parity](parity.md), [Spectral norm](spectral-norm.md), [Review of the fixes to optimizers](review-of-optimizer-fixes.md), [Review of the fixes to data and scripts](review-of-data-fixes.md) |
+| Learning as PyTorch does | [Learning gap](learning-gap.md), [Parity](parity.md), [Spectral norm](spectral-norm.md), [Fresh scripts and data files](fresh-scripts-and-data.md), [Review of the fixes to optimizers](review-of-optimizer-fixes.md), [Review of the fixes to data and scripts](review-of-data-fixes.md) |
 | An idea that was raced and not built | [Sketches](sketches.md) |
 | Following the manual as a user | [A newcomer's hour](a-newcomers-hour.md), [Breaking it from the defaults](outside-review.md), [Backups, addresses and uneven machines](second-outside-review.md) |
 | Tests and libraries | [Changed tests](changed-tests.md), [Luck in tests](luck-in-tests.md), [Known bugs without a file](review-of-known-bugs.md), [Library review](library-review.md) |

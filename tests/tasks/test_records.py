@@ -207,3 +207,9 @@ def test_geminis_system_instruction_becomes_the_system_message(read, name):
     turns = [{"role": role, "parts": [{"text": "Hi"}]} for role in ("user", "model")]
     (chat,) = read({name: {"parts": [{"text": "Be brief"}]}, "contents": turns}, None)
     assert chat.messages[0] == {"role": "system", "content": [{"type": "text", "text": "Be brief"}]}
+
+
+@pytest.mark.parametrize("mark", ["", "\ufeff"])
+def test_the_column_names_of_joined_csv_files_are_not_learnt(read, mark):
+    with pytest.raises(UserError, match=r"line 3 of .* names the columns again"):
+        read(f"{mark}Question,Answer\nq,a\n" * 2, None, "a.csv")

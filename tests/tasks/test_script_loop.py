@@ -413,3 +413,14 @@ def has_landlock():
 def test_a_native_library_cannot_write_there_either(init, owned):
     write = f"torch._C.PyTorchFileWriter({str(owned / 'best.pt')!r})"
     assert init(after_epoch=write)[1].startswith(MATCHES.format(6, 1))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/momentum-moves-idle-weights.md")
+def test_a_loop_whose_momentum_skips_an_idle_head_is_not_said_to_match(init):
+    """PyTorch leaves a head alone in the steps that do not reach it. A run's momentum goes on moving it."""
+    with pytest.raises(UserError, match="heads"):
+        init(
+            model="model.append(nn.Identity())[3].heads = nn.ModuleList(nn.Linear(4, 4) for _ in range(4))",
+            loss="F.cross_entropy(model[3].heads[int(y[0])](model(x)), y)",
+            optimizer="SGD(model.parameters(), 0.1, momentum=0.9)",
+        )

@@ -369,3 +369,38 @@ def test_the_loss_covers_every_conversation_that_init_holds_out(founder, prepare
     with task.model_at(task.initial()) as model:
         theirs = model(torch.where(rows < 0, ~rows, rows), labels=rows.masked_fill(rows < 0, -100)).loss
     assert task.loss(task.initial()) == pytest.approx(theirs.item(), rel=1e-5)
+
+
+@pytest.mark.parametrize("name", ["a.jsonl", "a.parquet"])
+@pytest.mark.parametrize(
+    ("record", "field", "seen"),
+    [
+        (
+            {"messages": [user("q"), answer("old"), user()], "response": "A"},
+            "response",
+            "user:q<e>assistant:old<e>user:Q<e>assistant:«A<e>»",
+        ),
+        (
+            {"instruction": "Shorten", "text": "Long", "output": "A"},
+            ["instruction", "text", "output"],
+            "user:Shorten\n\nLong<e>assistant:«A<e>»",
+        ),
+    ],
+)
+def test_an_answer_beside_the_main_field_is_never_passed_over(encode, record, field, seen, name):
+    with pytest.raises(UserError, match=r"'(response|output)'.*set the task's `field`"):
+        encode(record, name=name)
+    assert encode(record, field=field, name=name)[0] == seen
+
+
+def test_an_answer_that_quotes_another_conversation_does_not_become_its_turns(encode):
+    quoted = json.dumps([user("Hi"), answer("Hello")])
+    with pytest.raises(UserError, match="does not answer its prompt"):
+        encode({"instruction": "Write a chat as JSON", "output": quoted})
+    assert encode({"instruction": "Hi", "output": quoted})[0] == "user:Hi<e>assistant:«Hello<e>»"
+    assert f"«{quoted}<e>»" in encode({"messages": [user(), answer(quoted)]})[0]
+
+
+def test_a_switch_that_is_written_as_text_still_leaves_an_answer_out(encode):
+    turns = [user(), answer("bad", train="False"), user(), answer(train="true")]
+    assert encode({"messages": turns})[0] == "user:Q<e>assistant:bad<e>user:Q<e>assistant:«A<e>»"

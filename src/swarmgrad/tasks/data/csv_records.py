@@ -33,12 +33,14 @@ def csv_records(file: IO[str], name: str, separator: str, field: Field) -> Itera
     rows = csv.reader(chain([first], file), delimiter=separator, skipinitialspace=spaced, strict=True)
     start = skipped + 1
     try:
-        columns = _columns(next(rows, []), name, field)
+        columns = _columns(header := next(rows, []), name, field)
         start = skipped + rows.line_num + 1
         for row in rows:
             place, start = f"line {start} of {name}", skipped + rows.line_num + 1
             if not "".join(row).strip():
                 continue
+            if len(columns) > 1 and row[1:] == header[1:] and header[0] in row[0]:  # It may have a BOM.
+                raise UserError(f"{place} names the columns again, as where files were joined: delete it")
             if len(row) < len(columns) or "".join(row[len(columns) :]).strip():
                 raise UserError(
                     f"{place} has {count(len(row), 'cell')}, and the first row has {len(columns)}: "

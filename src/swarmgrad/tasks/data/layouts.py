@@ -33,7 +33,7 @@ class Layout(NamedTuple):
 
     def columns(self, names: Sequence[str], *, nested: bool) -> list[str]:
         """Those of a table that may be needed. `nested` says whether the main one holds lists."""
-        wanted = {self.main, *self.prompt}
+        wanted = {self.main, *(self.prompt or ANSWERS)}
         if nested or self.main != "text":
             wanted |= {TOOLS, SETTINGS, HISTORY, VERDICT, *SYSTEMS, *MEDIA}
         if nested or not set(LABELS).isdisjoint(names):

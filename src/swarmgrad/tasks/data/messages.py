@@ -76,7 +76,8 @@ def read_message(given: Message, place: str, source: Source) -> Message:
         message["tool_calls"] = calls = decoded(calls)
         if not (isinstance(calls, list) and all(isinstance(call, dict) for call in calls)):
             raise UserError(f"`tool_calls` in {place} is not a list of calls: write it as one")
-    if False in [message.pop(key) for key in _SWITCHES if key in message] and usual == "assistant":
+    switches = {str(message.pop(key)).lower() for key in _SWITCHES if key in message}
+    if switches & {"false", "0", "0.0"} and usual == "assistant":
         source.note(Note("Left ", "answer", " out of the loss, as the data asks", is_new=True))
         message["weight"] = 0
     if usual == "tool" and not isinstance(content, str | None) and not _has_parts(content):

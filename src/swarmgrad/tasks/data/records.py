@@ -86,6 +86,7 @@ def _are_records(value: object) -> bool:
 class _Reader:
     def __init__(self, layout: Layout, field: Field, source: Source) -> None:
         self._layout, self._source = layout, source
+        self._is_named = field is not None
         self._adds_prompt = isinstance(field, str) and bool(layout.prompt)
         self._quoted = False if layout.main == "text" else None
         """Whether the main field's strings hold conversations. The first with content decides."""
@@ -114,6 +115,8 @@ class _Reader:
             return []
         if isinstance(value, str):
             _refuse_unread_labels(record, name)
+            if not self._is_named:
+                _refuse_unread_answer(record, name, value)
             return [_BLANK_LINES.sub("", value.rstrip())]
         if _is_tokens(value):
             self._unread = {key: item for key, item in self._unread.items() if key not in BESIDE_TOKENS}
@@ -121,10 +124,9 @@ class _Reader:
         self._refuse_bad_answer("false")
         messages, beside = self._messages(value, name), [key for key in ANSWERS if key in self._unread]
         if beside and all(message["role"] != "assistant" for message in messages):
-            raise UserError(
-                f"{name!r} in {self._place} has no answer: to learn {beside[0]!r} as its answer, "
-                "set the task's `field` to that"
-            )
+            raise _no_answer(name, self._place, beside[0])
+        if messages[-1]["role"] == "user" and (given := next(filter(self._unread.get, beside), None)):
+            raise _no_answer(name, self._place, given)
         return [self._chat(messages)]
 
     def _refuse_bad_answer(self, *bad: str) -> None:
@@ -137,6 +139,7 @@ class _Reader:
 
     def _pair(self) -> list[Content]:
         """Only the answer is learnt, also where the prompt is a conversation with earlier answers."""
+        is_text = isinstance(self._unread.get(self._layout.main), str)
         layout, answer = self._layout, self._take_part(self._layout.main)
         if layout.main == "completion":
             self._refuse_bad_answer("false", "0")
@@ -156,7 +159,13 @@ class _Reader:
             elif part is not None:
                 prompt += [message | {"weight": 0} for message in self._messages(part, name)]
         if not isinstance(answer, str):
-            return [self._chat(_continued(prompt, self._messages(answer, layout.main)))]
+            turns = _continued(prompt, answers := self._messages(answer, layout.main))
+            if is_text and prompt and len(turns) > len(answers) and answers[0]["role"] != "assistant":
+                raise UserError(
+                    f"{layout.main!r} in {self._place} holds a conversation in JSON that does not answer its "
+                    "prompt: write the record as `messages`, in which a `content` may be any text"
+                )
+            return [self._chat(turns)]
         if not prompt:
             self._source.note(Note("Learnt ", "answer", " whose prompt is empty"))
         messages = [*self._history(), *(prompt or [{"role": "user", "content": ""}])]
@@ -260,6 +269,24 @@ def _continued(prompt: list[Message], answers: list[Message]) -> list[Message]:
 
 def _is_tokens(value: object) -> bool:
     return isinstance(value, list) and all(type(token) is int and 0 <= token < 1 << 32 for token in value)
+
+
+def _no_answer(field: str, place: str, answer: str) -> UserError:
+    return UserError(
+        f"{field!r} in {place} has no answer at its end: to learn {answer!r} as its answer, "
+        "set the task's `field` to that"
+    )
+
+
+def _refuse_unread_answer(record: Record, field: str, text: str) -> None:
+    """The text beside an answer may be the whole example, or only what the answer is about."""
+    for name in ANSWERS:
+        if isinstance(answer := record.fields.get(name), str) and answer.strip() not in text:
+            raise UserError(
+                f"{name!r} in {record.place} is no part of its {field!r}: to learn it, set the task's "
+                f"`field` to a list of the prompt's fields and then {name!r}. To learn only {field!r}, "
+                "set `field` to that"
+            )
 
 
 def _refuse_unread_labels(record: Record, field: str) -> None:
