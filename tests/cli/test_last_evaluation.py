@@ -52,8 +52,8 @@ def test_a_peer_that_is_told_to_stop_at_the_runs_last_step_says_that_the_run_got
 
 
 NEVER_PUBLISHED = """
-from swarmgrad.protocol.context import Context
-Context.has_ended = False
+from swarmgrad.protocol.core import Core
+Core.has_ended = False
 """
 
 

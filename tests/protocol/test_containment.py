@@ -18,6 +18,7 @@ from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.sync.replica import Replica
 from swarmgrad.protocol.training.jobs import OpenInput
 from swarmgrad.protocol.types.net_messages import Want
+from swarmgrad.protocol.types.records import Signed
 
 
 def fail(*_, **__):
@@ -99,3 +100,12 @@ def test_a_real_worker_reports_a_failed_check_and_crashes_on_a_failed_write():
 
     assert isinstance(asyncio.run(outcome(OpenInput(b"", b"", 0, 1, b"", Blob.of(b"")))), Failed)
     assert isinstance(asyncio.run(outcome(core_jobs.SaveBlobs("aggregate", 1, []))), IndexError)
+
+
+def test_an_invalid_message_of_my_own_is_reported_as_a_bug():
+    swarm = lenient()
+    swarm.advance(2)
+    host = swarm.hosts[0]
+    host.peer.ctx.send([0], Signed(0, bytes(8), b"no statement", bytes(64)))
+    swarm.advance(1)
+    assert len(swarm.noted("mishandled", host)) == 1

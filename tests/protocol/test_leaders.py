@@ -71,7 +71,7 @@ def test_silent_leaders_in_a_row_cost_one_wait_each():
     swarm = WatchedSwarm(21, delay=0.05, gradient=30)
     swarm.advance(2, seconds=1000)
     swarm.expect(lambda: swarm.checker.blocks[-1].seconds and not swarm.checker.blocks[-1].work)
-    view, wait = swarm.view, patience(swarm.hosts[0].peer.ctx, 0)
+    view, wait = swarm.view, patience(swarm.hosts[0].peer.ctx.pace, 0)
     for round in range(3):
         swarm.pause(swarm.hosts[view.leader(round)])
     assert swarm.expect(lambda: swarm.view.height > view.height) < MIN_TICK_SECONDS + 3 * wait + 2

@@ -17,8 +17,7 @@ from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import IF_ENDED
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.usage import expected_steps
-from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.core import NOBODY
+from swarmgrad.protocol.core import NOBODY, Core
 from swarmgrad.protocol.rules import amending, course, roll, seats, stalls
 from swarmgrad.protocol.rules.state import Census
 from swarmgrad.protocol.types.run import name_peers
@@ -79,7 +78,7 @@ _NEWS = {
 
 
 class Narrator:
-    ctx: Context | None = None
+    ctx: Core | None = None
 
     def __init__(self, output: TextIO, settings: Settings) -> None:
         self._settings, self._work, self._advice = settings, OwnWork(), ""
@@ -118,7 +117,7 @@ class Narrator:
     def _is_news(self, sentence: str) -> bool:
         return sentence != self._last[0] or time.monotonic() > self._last[1] + REPEAT_SECONDS
 
-    def _sentence(self, event: Event, ctx: Context) -> str:
+    def _sentence(self, event: Event, ctx: Core) -> str:
         name, run, mine = event["event"], ctx.view.run, event.get("peer") == ctx.me
         if name == "unreachable" and event["time"] < self._started_at + FIRST_DIAL_SECONDS:
             return ""  # A contact that has gone refuses sooner than the others answer.
@@ -180,7 +179,7 @@ class Narrator:
         gaps = [later - earlier for earlier, later in pairwise(times)]
         return median(gaps) if gaps else None
 
-    def _tell_idleness(self, ctx: Context) -> None:
+    def _tell_idleness(self, ctx: Core) -> None:
         """A reason that lasts for only a step or two, as after a start, is not worth telling."""
         reason = "" if ctx.me == NOBODY else self._work.idleness(ctx.view, ctx.me, self._settings)
         gist = re.sub(r"[\d.,]+ \w+", "", reason)
@@ -190,7 +189,7 @@ class Narrator:
             self._advice = gist
             self.say(f"This peer does not train just now, because {reason}." if gist else "Training again.")
 
-    def _tell_of_newcomers(self, ctx: Context) -> None:
+    def _tell_of_newcomers(self, ctx: Core) -> None:
         """Only the organizer knows whether the others who are invited will come."""
         view = ctx.view
         if ctx.options.identity.key != view.run.inviter:
@@ -206,7 +205,7 @@ class Narrator:
                 "`swarmgrad invite --withdraw-unused`. You can invite them again later."
             )
 
-    def progress(self, ctx: Context) -> str:
+    def progress(self, ctx: Core) -> str:
         state, parts = ctx.view.state, []
         step = self._applied[-1]["step"] if self._applied else state.training.step
         if spent := self._work.time_shares():
@@ -225,7 +224,7 @@ class Narrator:
         parts.append(f"{peers} peer{'s' * (peers != 1)}" + f" in {crews} crews" * (crews > 1))
         return ", ".join([f"Step {step:,} of {expected_steps(ctx.view):,}", *parts])
 
-    def _show_progress(self, ctx: Context) -> None:
+    def _show_progress(self, ctx: Core) -> None:
         if time.monotonic() - self._shown_at < (TERMINAL_SECONDS if self._live else LOG_SECONDS):
             return
         self._shown_at = time.monotonic()

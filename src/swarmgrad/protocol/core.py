@@ -32,11 +32,11 @@ from swarmgrad.protocol.line_speed import FALL, LineSpeed
 from swarmgrad.protocol.options import Options
 from swarmgrad.protocol.own_membership import OwnMembership
 from swarmgrad.protocol.pace import Pace
-from swarmgrad.protocol.rules import admission, clock
+from swarmgrad.protocol.rules import admission, course
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.net_messages import Apply, CallBack, Lack, Refusal, Want
 from swarmgrad.protocol.types.records import Record, Signed, Statement, encode
-from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId
+from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.sync_messages import (
     Commits,
     Compare,
@@ -53,7 +53,7 @@ _FOR_ANYBODY = Status | Pruned | Want | WantBase | WantCommits | Lack | Apply | 
 """What a stranger may be sent, besides the run file. Its key may be in a later ledger than mine."""
 NOBODY = PeerId(-1)
 MOST_RELAYING = 8
-"""I allow for no more than this load on the relays, since many members may have yet to offer to own tiles."""
+"""I allow for no more than this load on the relays, since many may have yet to offer to punch links."""
 MISHAP_SECONDS = 10.0
 """The least time between two reports of errors that I have survived. A member may cause any number."""
 
@@ -67,7 +67,7 @@ class Core:
         self.now = 0.0
         self.committed_at = 0.0
         self.exchanges = view.height
-        """Rises with each block that is no interlude. What I remember of others ages by this."""
+        """It rises with each try. What I remember of others ages by this."""
         self.last_opened = view.opened - 1
         """The height at which the exchange before this one was opened."""
         self.effects: list[Effect] = []
@@ -115,6 +115,14 @@ class Core:
         return self.view.run.last_step(self.options.stop_at)
 
     @property
+    def has_ended(self) -> bool:
+        """Whether no further block is needed, since the last step's hash is published."""
+        training = self.view.state.training
+        is_published = training.published is not None and training.published[0] == training.step
+        is_stopped = course.is_stopped(self.view.run, training.step, self.options.stop_at)
+        return is_published and (training.ending is not None or is_stopped)
+
+    @property
     def outdated(self) -> bool:
         return self.view.revision > self.options.revision
 
@@ -134,9 +142,8 @@ class Core:
 
     @property
     def step_seconds(self) -> float:
-        """A typical step, or before the first one my gradient and a guess for a slow home link."""
-        computing = FULL_EFFORT * self.pace.typical("gradient", 0)
-        usual = self.pace.typical("step", 3 + self.view.run.calibration.floats / 1e6 + computing)
+        """A typical step, or before the first one a guess for a slow home link."""
+        usual = self.pace.typical("step", 3 + self.view.run.calibration.floats / 1e6)
         return max(usual, self.untimed_seconds)
 
     @property
@@ -156,16 +163,6 @@ class Core:
     def sending(self, size: float) -> float:
         """The seconds that so many bytes take on the usual line, beside what it relays, or else 0."""
         return size * self.line_speed.usual * min(self.relaying, MOST_RELAYING)
-
-    @property
-    def block_seconds(self) -> float:
-        """Ample for a block, since a long step has beats."""
-        return min(self.step_seconds, 3 * clock.MIN_TICK_SECONDS)
-
-    @property
-    def round_trip_seconds(self) -> float:
-        """To a leader and back, as my precommits have lately taken. It is 0 until I have timed one."""
-        return self.pace.typical("commit", 0)
 
     def sign(self, statement: Statement) -> Signed:
         return self.view.domain.sign(self.options.identity, self.me, self.nonce_for(statement), statement)
@@ -214,15 +211,6 @@ class Core:
 
     def is_lively(self, peer: PeerId) -> bool:
         return peer in self.links and self.heard.get(peer, -2) >= self.last_opened
-
-    def has_spoken(self, peer: PeerId) -> bool:
-        """It has sent me something during this very exchange."""
-        return self.heard.get(peer, -1) >= self.view.opened
-
-    def suspects(self, peer: PeerId) -> bool:
-        """The ledger shows that it lets others down."""
-        known = self.view.state.workers.scores.get(peer, 0) > 1 or peer in self.view.quiet
-        return peer != self.me and known
 
     def reach(self, milestone: Milestone, step: int, **fields: Any) -> None:
         """Tell the host, and only then the log, which must say nothing that a crash could take back."""

@@ -8,11 +8,12 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from swarmgrad.protocol.containment import own_state
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import SaveBase
 from swarmgrad.protocol.network import Network
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.stragglers import Stragglers
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.sync.chain import Chain
 from swarmgrad.protocol.sync.freshness import Freshness
@@ -47,6 +48,10 @@ class FollowerHost(Protocol):
     def on_status(self, peer: PeerId, said: sync.Status, *, repair: bool) -> None:
         """A member of my height has said where it stands. It may have asked me to `repair` its gaps."""
 
+    @property
+    def marks(self) -> dict[str, float]:
+        """For the log: when I reached each phase of my height."""
+
     def on_view(self, block: Block | None) -> None:
         """My view has moved past this block, or has jumped to a snapshot."""
 
@@ -55,7 +60,7 @@ class FollowerHost(Protocol):
 
 
 class Follower:
-    def __init__(self, ctx: Context, network: Network, memory: Memory, host: FollowerHost) -> None:
+    def __init__(self, ctx: Core, network: Network, memory: Memory, host: FollowerHost) -> None:
         self._ctx, self._network, self._host = ctx, network, host
         fetcher, reconsider = network.fetcher, partial(ctx.attempt, host.reconsider)
         self.sync = Sync(
@@ -92,6 +97,7 @@ class Follower:
         """The tries that failed before my model had reached their step."""
         self._contacts: dict[PeerId, sync.Status] = {}
         """The last word of the peers that I have dialled and my ledger does not list."""
+        self.stragglers = Stragglers(ctx)
         self.full_disk = FullDisk(ctx, reconsider)
         self._old_blocks, self._began_pruned = OldBlocks(ctx, self.replica.backfill.look_again), memory.pruned
         self.recovery.see(last)
@@ -144,7 +150,7 @@ class Follower:
         return has_grown
 
     def _on_block(self, block: Block) -> dict[str, float]:
-        marks, self._ctx.marks = self._ctx.marks, {}
+        marks = self._host.marks
         self._host.on_view(block)
         self.recovery.end()
         self.recovery.see(self.chain.last)
@@ -195,7 +201,7 @@ class Follower:
                 if start <= self.sync.saved_height and self._may_read(sender, start):
                     self.sync.send_commits(sender, start)
             case Want():
-                ctx.stragglers.on_request(sender)
+                self.stragglers.on_request(sender)
             case sync.Pruned():
                 self._snapshots.on_pruned(sender, message)
                 network.guests.on_welcome(sender)
@@ -243,7 +249,7 @@ class Follower:
         ):
             self.sync.send_commits(sender, said.height)
             if said.height + sync.MAX_COMMITS < mine:
-                ctx.stragglers.on_request(sender)
+                self.stragglers.on_request(sender)
         self.learn(sender, said, repair=is_request and not wants_blocks and ctx.serves(sender))
 
     def learn(self, peer: PeerId, said: sync.Status, *, repair: bool = False) -> None:

@@ -3,8 +3,7 @@
 from collections import defaultdict
 from math import inf
 
-from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.core import NOBODY
+from swarmgrad.protocol.core import NOBODY, Core
 from swarmgrad.protocol.data import holders
 from swarmgrad.protocol.effects import Inquire, Leave, Milestone
 from swarmgrad.protocol.follower import Follower
@@ -33,7 +32,7 @@ class Leaving:
     The owner of a peer that leaves for good will delete its key, so that takes the ledger's word.
     """
 
-    def __init__(self, ctx: Context, network: Network, follower: Follower) -> None:
+    def __init__(self, ctx: Core, network: Network, follower: Follower) -> None:
         self._ctx, self._network, self._follower = ctx, network, follower
         self.lingerer = Lingerer(ctx, network.server, follower)
         self.wait: Wait | None = None

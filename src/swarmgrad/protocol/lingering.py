@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.follower import Follower
 from swarmgrad.protocol.lifecycle import Wait
 from swarmgrad.protocol.net.serving import Server
@@ -20,7 +20,7 @@ LATELY_SECONDS = 3600
 
 
 class Lingerer:
-    def __init__(self, ctx: Context, server: Server, follower: Follower) -> None:
+    def __init__(self, ctx: Core, server: Server, follower: Follower) -> None:
         self._ctx, self._server, self._follower = ctx, server, follower
         self.sending_to: frozenset[PeerId] = frozenset()
         """The peers whose uploads my host would cut short if it exited now."""

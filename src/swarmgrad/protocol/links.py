@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from heapq import nsmallest
 
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.effects import Connect
 from swarmgrad.protocol.lifecycle import Course
 from swarmgrad.protocol.net.addresses import Addresses
@@ -27,7 +27,7 @@ STALL_SECONDS, PAUSE_SECONDS = 2 * MIN_TICK_SECONDS, 2
 class Links:
     def __init__(
         self,
-        ctx: Context,
+        ctx: Core,
         router: Router,
         puncher: Puncher,
         neighbours: Callable[[], frozenset[PeerId]],

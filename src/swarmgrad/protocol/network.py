@@ -6,7 +6,7 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.collector import Collector
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.data.loader import Loader
 from swarmgrad.protocol.links import Links
 from swarmgrad.protocol.net.courier import Courier
@@ -30,7 +30,7 @@ REJECTS_PER_BEAT = 200
 class Network:
     def __init__(
         self,
-        ctx: Context,
+        ctx: Core,
         receive: Callable[[PeerId, Record, Blob | None], None],
         on_profile: Callable[[], None],
         neighbours: Callable[[], frozenset[PeerId]],

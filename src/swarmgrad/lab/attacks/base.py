@@ -14,7 +14,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.protocol import wire
 from swarmgrad.protocol.consensus.height import Wants
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import Job
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.rules import order
@@ -102,7 +102,7 @@ class Attack(Struct, dict=True, forbid_unknown_fields=True, kw_only=True):
     patient: bool = False
     """A convicted liar sits out its notice and then lies again. Otherwise it signs on, and is banned."""
 
-    def enlist(self, ctx: Context, allies: frozenset[PeerId], emit: Callable[[Send], None]) -> None:
+    def enlist(self, ctx: Core, allies: frozenset[PeerId], emit: Callable[[Send], None]) -> None:
         self.ctx, self._allies, self._emit = ctx, allies, emit
         self.start()
 

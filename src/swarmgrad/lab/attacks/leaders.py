@@ -48,7 +48,7 @@ class Dawdle(Unprovable):
     def sends(self, send: Send) -> Iterable[Send]:
         if _leader_phase(self, send) != 0:
             return [send]
-        self.send_later(self.share * patience(self.ctx, 0), send)
+        self.send_later(self.share * patience(self.ctx.pace, 0), send)
         return []
 
 

@@ -6,8 +6,7 @@ from math import inf
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.consensus.pool import room_for_requests
-from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.core import NOBODY
+from swarmgrad.protocol.core import NOBODY, Core
 from swarmgrad.protocol.effects import Issued
 from swarmgrad.protocol.rules import amending, ledger
 from swarmgrad.protocol.rules.state import Admission
@@ -45,7 +44,7 @@ def news_of(issued: Issued, known: Admission) -> InvitationNews | None:
 
 
 class Attendance:
-    def __init__(self, ctx: Context, batch_ms: Callable[[], int]) -> None:
+    def __init__(self, ctx: Core, batch_ms: Callable[[], int]) -> None:
         """`batch_ms` gives the time that I state for a batch, or 0 if I cannot train."""
         self._ctx, self._batch_ms = ctx, batch_ms
         self._carried: dict[tuple[PeerId, type], Request] = {}

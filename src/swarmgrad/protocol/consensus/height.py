@@ -6,11 +6,11 @@ from typing import NamedTuple
 
 from swarmgrad.protocol import petitions
 from swarmgrad.protocol.consensus import pacemaker
+from swarmgrad.protocol.consensus.carryover import Carryover
 from swarmgrad.protocol.consensus.leader import Leader
 from swarmgrad.protocol.consensus.pacemaker import Pacemaker
-from swarmgrad.protocol.consensus.stopwatch import Stopwatch
 from swarmgrad.protocol.consensus.voter import Voter
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import WalRecord
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routing import Router
@@ -48,17 +48,22 @@ def _cost(request: Submission | WantPetition | GivePetition) -> int:
 class Height:
     def __init__(
         self,
-        ctx: Context,
+        ctx: Core,
         router: Router,
-        stopwatch: Stopwatch,
+        carryover: Carryover,
         recovery: Recovery,
         record: WalRecord | None,
         parent: Certificate | None,
         ask: Callable[[list[PeerId]], None],
+        rest_seconds: Callable[[], float],
     ) -> None:
-        """`record` is the last that I have saved, and `ask` asks neighbours for what I have missed."""
-        self._ctx, self._view, self._router, self._stopwatch = ctx, ctx.view, router, stopwatch
-        self._recovery, self._parent, self._ask = recovery, parent, ask
+        """`record` is the last that I have saved, and `ask` asks neighbours for what I have missed.
+
+        `rest_seconds` is as in `Leader`.
+        """
+        self._ctx, self._view, self._router, self._carryover = ctx, ctx.view, router, carryover
+        self._recovery, self._parent, self._ask, self._rest_seconds = recovery, parent, ask, rest_seconds
+        self._stopwatch = stopwatch = carryover.stopwatch
         self._scope = ctx.forever.child()
         self._voter = Voter(ctx, router, self._scope, stopwatch, record, recovery.doubt, self.touch)
         self.agreement = self._voter.agreement
@@ -78,6 +83,14 @@ class Height:
         return self._view.leader(self.agreement.round)
 
     @property
+    def progress(self) -> int:
+        return self._voter.progress
+
+    @property
+    def marks(self) -> dict[str, float]:
+        return self._voter.marks
+
+    @property
     def _heir(self) -> PeerId:
         """Who is likely to lead the next height."""
         return self._view.leader(self.agreement.round + 1)
@@ -92,7 +105,14 @@ class Height:
     def _leading(self) -> Leader:
         """It copies the state, so only a peer that leads or is sent entries has one."""
         return Leader(
-            self._ctx, self._router, self._scope, self._stopwatch, self.agreement, self._parent, self.touch
+            self._ctx,
+            self._router,
+            self._scope,
+            self._carryover,
+            self.agreement,
+            self._parent,
+            self._rest_seconds,
+            self.touch,
         )
 
     def touch(self) -> None:
@@ -114,7 +134,7 @@ class Height:
             self._leading.review()
         if agreement.candidate and self._proposed_at is None:
             self._proposed_at = ctx.now
-            ctx.missed_turns.pop(self.leader, None)
+            self._carryover.missed_turns.pop(self.leader, None)
         if ctx.me in self._view.voters and self._recovery.may_vote(agreement.round):
             agreement.vote()
         self._pacemaker.review(is_due=self._is_due, is_hopeless=agreement.is_spoiled or self._is_hopeless)
@@ -123,17 +143,19 @@ class Height:
     def end(self) -> None:
         self._scope.close()
         if self._proposed_at is not None and self.agreement.commit:
-            pacemaker.learn(self._ctx, self._ctx.now - self._proposed_at, failed=self._has_waited_in_vain)
+            seconds = self._ctx.now - self._proposed_at
+            pacemaker.learn(self._ctx.pace, seconds, failed=self._has_waited_in_vain)
             if self._heir == self._ctx.me and self._is_closing and closing.is_under_way(self._ctx.view.state):
-                self._ctx.sent_ahead = self._view.height + 1, self._leading.pool.candidates()
+                self._carryover.sent_ahead = self._view.height + 1, self._leading.pool.candidates()
 
     def _begin_round(self, turn: int) -> None:
         self._round_scope.close()
         self._round, self._round_scope = self.agreement.round, self._scope.child()
         self._submitted, self._proposed_at = {}, None
         self._read: set[Signed] = set()
+        missed_turns = self._carryover.missed_turns
         self._pacemaker = Pacemaker(
-            self._ctx, self._router, self._round_scope, self.agreement, self._on_overdue, turn
+            self._ctx, self._router, self._round_scope, self.agreement, missed_turns, self._on_overdue, turn
         )
 
     @property

@@ -4,12 +4,11 @@ from collections.abc import Callable
 from math import inf
 
 from swarmgrad.protocol.consensus.agreement import Agreement
+from swarmgrad.protocol.consensus.carryover import Carryover
 from swarmgrad.protocol.consensus.collector import summed_voters
 from swarmgrad.protocol.consensus.pacemaker import JITTER_SECONDS, patience
 from swarmgrad.protocol.consensus.pool import Pool
-from swarmgrad.protocol.consensus.stopwatch import Stopwatch
-from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.core import Scope
+from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules import closing, course, ledger
 from swarmgrad.protocol.types.commits import Certificate, Proposal
@@ -26,25 +25,23 @@ ROUND_TRIP_SHARE = 1 / 4
 class Leader:
     def __init__(
         self,
-        ctx: Context,
+        ctx: Core,
         router: Router,
         scope: Scope,
-        stopwatch: Stopwatch,
+        carryover: Carryover,
         agreement: Agreement,
         parent: Certificate | None,
+        rest_seconds: Callable[[], float],
         on_change: Callable[[], None],
     ) -> None:
+        """`rest_seconds` says how long after the last commit I should wait for newcomers."""
         self._ctx, self._view, self._router, self._scope = ctx, ctx.view, router, scope
-        self._stopwatch, self._agreement, self._parent, self._on_change = (
-            stopwatch,
-            agreement,
-            parent,
-            on_change,
-        )
+        self._stopwatch, self._agreement, self._parent = carryover.stopwatch, agreement, parent
+        self._rest_seconds, self._on_change = rest_seconds, on_change
         self.pool = Pool(ctx, ctx.view)
         self._round = self._proposed = -1
         self._ready_at = self._heard_at = self._ask_at = self._alarm = self._signatures_due = -inf
-        height, entries = ctx.sent_ahead
+        height, entries = carryover.sent_ahead
         self._has_heard = height == ctx.view.height
         for entry in entries if self._has_heard else ():
             self.pool.add(entry)
@@ -69,7 +66,7 @@ class Leader:
                 self._heard_at = ctx.now + ROUND_TRIP_SHARE * JITTER_SECONDS
                 self._scope.at(self._heard_at, self._on_change)
             self._ready_at = self._heard_at if waits else ctx.now
-            if rest := ctx.stragglers.rest_seconds():
+            if rest := self._rest_seconds():
                 self._ready_at = ctx.committed_at + rest
                 self._scope.at(self._ready_at, self._on_change)
         if self._proposed == round or self._agreement.candidate:
@@ -90,7 +87,7 @@ class Leader:
 
     def _awaits_signatures(self) -> bool:
         """The others have probably signed what I have. After each block they must send that again."""
-        due = self._ctx.committed_at + 2 * ROUND_TRIP_SHARE * patience(self._ctx, 0)
+        due = self._ctx.committed_at + 2 * ROUND_TRIP_SHARE * patience(self._ctx.pace, 0)
         if not self.pool.awaits_signatures or self._ctx.now >= due or closing.is_under_way(self._view.state):
             return False
         if due != self._signatures_due:
@@ -122,6 +119,6 @@ class Leader:
 
     def _after_round_trip(self) -> float:
         """Returns a time at which `review` is called again."""
-        when = self._ctx.now + ROUND_TRIP_SHARE * patience(self._ctx, 0)
+        when = self._ctx.now + ROUND_TRIP_SHARE * patience(self._ctx.pace, 0)
         self._scope.at(when, self._on_change)
         return when

@@ -3,9 +3,9 @@
 from collections.abc import Callable
 
 from swarmgrad.protocol.consensus.agreement import Agreement
-from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.core import Scope
+from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.pace import Pace
 from swarmgrad.protocol.types.commits import Vote
 from swarmgrad.protocol.types.run import PeerId
 
@@ -15,18 +15,18 @@ PACE = "agreement"
 """The name of the time from a proposal to its commit, which is two round trips and two writes."""
 
 
-def patience(ctx: Context, round: int) -> float:
+def patience(pace: Pace, round: int) -> float:
     """Ample time for a block that is due. It grows with each round, so that a slow network gets enough."""
-    return (JITTER_SECONDS + 3 * ctx.pace.typical(PACE, GUESSED_SECONDS)) * (1 + round)
+    return (JITTER_SECONDS + 3 * pace.typical(PACE, GUESSED_SECONDS)) * (1 + round)
 
 
-def learn(ctx: Context, seconds: float, *, failed: bool) -> None:
+def learn(pace: Pace, seconds: float, *, failed: bool) -> None:
     """A block has taken so long from its proposal. If a round `failed` before, my patience may be too short.
 
     It doubles once most blocks fail in a row. A few silent leaders or one long pause do not move the median.
     """
-    ctx.pace.record(PACE, max(seconds, failed * ctx.pace.last("failed") * patience(ctx, 0) * 2 / 3))
-    ctx.pace.record("failed", failed)
+    pace.record(PACE, max(seconds, failed * pace.last("failed") * patience(pace, 0) * 2 / 3))
+    pace.record("failed", failed)
 
 
 class Pacemaker:
@@ -34,16 +34,18 @@ class Pacemaker:
 
     def __init__(
         self,
-        ctx: Context,
+        ctx: Core,
         router: Router,
         scope: Scope,
         agreement: Agreement,
+        missed_turns: dict[PeerId, tuple[int, int]],
         on_overdue: Callable[[], None],
         last_turn: int,
     ) -> None:
-        """`last_turn` is the `turn` of the round before."""
+        """`missed_turns` is as in `Carryover`, and `last_turn` is the `turn` of the round before."""
         self._ctx, self._view, self._router, self._scope = ctx, ctx.view, router, scope
         self._agreement, self._on_overdue, self._round = agreement, on_overdue, agreement.round
+        self._missed_turns = missed_turns
         self._timer: Scope | None = None
         self.has_run_out = self._has_proposal = False
         self.turn = self._round
@@ -66,18 +68,18 @@ class Pacemaker:
     def _is_gone(self, leader: PeerId) -> bool:
         """A machine that hangs or loses its power closes no link, but it should cost only one timeout."""
         ctx, roll = self._ctx, self._view.state.roll
-        if leader in ctx.missed_turns:
-            height, clock = ctx.missed_turns[leader]
+        if leader in self._missed_turns:
+            height, clock = self._missed_turns[leader]
             if max(ctx.heard.get(leader, 0), roll.voted[leader]) <= height and roll.heard[leader] <= clock:
                 return True
-            del ctx.missed_turns[leader]
+            del self._missed_turns[leader]
         return leader in ctx.down
 
     def _wait(self) -> None:
         if self._timer:
             self._timer.close()
         self._timer = self._scope.child()
-        self._timer.after(patience(self._ctx, self._round), self._run_out)
+        self._timer.after(patience(self._ctx.pace, self._round), self._run_out)
 
     def _run_out(self) -> None:
         self.has_run_out = True
@@ -90,7 +92,7 @@ class Pacemaker:
         turns = range(first, first + len(view.voters))
         self.turn = next((turn for turn in turns if not self._is_gone(view.leader(turn))), turns[0])
         if not self._agreement.candidate and (leader := view.leader(self._round)) != ctx.me:
-            ctx.missed_turns.setdefault(leader, (view.height, view.state.clock))
+            self._missed_turns.setdefault(leader, (view.height, view.state.clock))
         collector = view.leader(self.turn)
 
         def send(vote: Vote) -> None:

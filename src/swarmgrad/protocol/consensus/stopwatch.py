@@ -1,6 +1,6 @@
 """This peer's own measure of the time since the ledger's clock last advanced."""
 
-from swarmgrad.protocol.context import Context
+from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.rules.clock import MAX_TICK_SECONDS, MIN_TICK_SECONDS
 
 TOLERANCE_SECONDS = 1.0
@@ -8,7 +8,7 @@ TOLERANCE_SECONDS = 1.0
 
 
 class Stopwatch:
-    def __init__(self, ctx: Context) -> None:
+    def __init__(self, ctx: Core) -> None:
         self._ctx, self._since, self._is_exact = ctx, 0.0, False
 
     def restart(self, *, exact: bool) -> None:

@@ -6,8 +6,7 @@ from swarmgrad.protocol.consensus.agreement import Agreement, Candidate
 from swarmgrad.protocol.consensus.collector import summed_voters
 from swarmgrad.protocol.consensus.stopwatch import Stopwatch
 from swarmgrad.protocol.consensus.tally import Tally
-from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.core import Scope
+from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.core_jobs import SaveRecord, WalRecord
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules import ledger
@@ -23,7 +22,7 @@ class Voter:
 
     def __init__(
         self,
-        ctx: Context,
+        ctx: Core,
         router: Router,
         scope: Scope,
         stopwatch: Stopwatch,
@@ -35,7 +34,11 @@ class Voter:
         self._stopwatch, self._on_change = stopwatch, on_change
         self._tallies: dict[tuple[int, Phase], Tally] = {}
         self._last_vote: Vote | None = None
-        self._began, ctx.marks = ctx.now, {}
+        self._began = ctx.now
+        self.marks: dict[str, float] = {}
+        """For the log: the seconds from the start of my height to its proposal, and to each of my votes."""
+        self.progress = 0
+        """It rises with each new proposal and certificate. Only a round's leader or a quorum can make one."""
         self.heard: set[PeerId] = set()
         """The voters whose votes I have counted at this height."""
         self.decode_block, self.extend = decode_block, ledger.apply
@@ -57,7 +60,7 @@ class Voter:
         self._scope.run(SaveRecord(record), lambda _: then())
 
     def _mark(self, name: str) -> None:
-        self._ctx.marks.setdefault(name, round(self._ctx.now - self._began, 3))
+        self.marks.setdefault(name, round(self._ctx.now - self._began, 3))
 
     def send_vote(self, vote: Vote) -> None:
         self._mark(vote.phase.name.lower())
@@ -70,14 +73,14 @@ class Voter:
 
     def on_proposal(self, signed: Signed, rival: Signed | None) -> None:
         self._mark("proposal")
-        self._ctx.progress += 1
+        self.progress += 1
         self._router.spread(signed.signer, signed)
         if candidate := self.agreement.candidate:
             self._scope.at(self._stopwatch.allowed_at(candidate.block.seconds), self._on_change)
         self._on_change()
 
     def on_certified(self, certified: Certified) -> None:
-        self._ctx.progress += 1
+        self.progress += 1
         self._router.spread(certified.origin, certified, vital=certified.phase is not Phase.PREVOTE)
         self._on_change()
 

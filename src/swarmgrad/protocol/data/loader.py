@@ -8,8 +8,7 @@ from itertools import pairwise
 
 from swarmgrad.crypto import draws, merkle
 from swarmgrad.crypto.hashing import Blob, derive
-from swarmgrad.protocol.context import Context
-from swarmgrad.protocol.core import Scope
+from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.core_jobs import CHUNK_BYTES, LayOut, ListData, ReadBlobs, Shelve
 from swarmgrad.protocol.data import holders
 from swarmgrad.protocol.data.custody import Custody
@@ -57,7 +56,7 @@ class _Load:
 
 
 class Loader:
-    def __init__(self, ctx: Context, fetcher: Fetcher, relink: Callable[[], None]) -> None:
+    def __init__(self, ctx: Core, fetcher: Fetcher, relink: Callable[[], None]) -> None:
         """`relink` is called when `links` may have changed."""
         self._ctx, self._fetcher, self._relink = ctx, fetcher, relink
         self._held: set[bytes] | None = None

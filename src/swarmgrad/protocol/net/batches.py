@@ -8,6 +8,7 @@ from operator import attrgetter
 
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.quota import Quota
+from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.types.net_messages import MAX_BATCH, Batch
 from swarmgrad.protocol.types.records import Signed
 from swarmgrad.protocol.types.run import PeerId
@@ -56,7 +57,8 @@ class Batches:
         else:
             held.append(signed)
         if held is None and (load := copies * len(ctx.view.voters)) >= FEWEST_COPIES:
-            self._hold(peer, min(load * COPY_SECONDS, HOLD_STEPS * ctx.block_seconds))
+            block_seconds = min(ctx.step_seconds, 3 * MIN_TICK_SECONDS)
+            self._hold(peer, min(load * COPY_SECONDS, HOLD_STEPS * block_seconds))
 
     def _hold(self, peer: PeerId, seconds: float) -> None:
         def send() -> None:
