@@ -344,3 +344,13 @@ def test_one_slow_first_timing_keeps_a_member_out_of_the_crews_for_two_steps_at_
     swarm.join(Profile(usual, delay_seconds=0.005))
     swarm.expect(lambda: swarm.noted("computed", noisy))
     assert swarm.noted("computed", noisy)[0]["step"] <= 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only certificates or a deadline end the jobs")
+def test_a_step_does_not_wait_for_a_crew_that_has_left():
+    swarm = WatchedSwarm(6, gradient=30)
+    swarm.advance(2, seconds=200)
+    began = swarm.now
+    swarm.leave([swarm.hosts[member] for member in swarm.view.crews[-1]], 20)
+    swarm.advance(1)
+    assert swarm.now - began < 1.15 * 30
