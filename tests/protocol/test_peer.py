@@ -96,7 +96,7 @@ def test_an_idle_ledger_makes_one_block_for_each_tick_and_keeps_time():
 
 def test_no_leader_can_hasten_the_clock(monkeypatch):
     swarm, seconds = founded(7, **IDLE), Stopwatch.seconds
-    liar = swarm.hosts[3].peer._stopwatch
+    liar = swarm.hosts[3].peer._carryover.stopwatch
     monkeypatch.setattr(Stopwatch, "seconds", lambda own, round: 3600 if own is liar else seconds(own, round))
     swarm.wait(300)
     assert 200 <= swarm.view.state.clock <= 300
