@@ -68,3 +68,9 @@ steps, 26 of those runs were compared with the commit before.
 That check missed one change, because the simulator has no `node/shell.py`. `SaveCommits.bases` had become views
 instead of states, and the shell still wrote its bookmark from one as if it were a state. A view has a `height` too,
 which is one more. A field whose meaning changes should change its name as well.
+
+## The end of `Context`
+
+Format 7's `Context` was `Core` with six more attributes. They went to the parts that use them. Agreement keeps two in `Carryover`, `Voter` has two, and `Follower` has the stragglers. `has_ended` follows from the view, so `Core` has it.
+
+`Core` is still an object through which parts reach much that they do not use. It has 31 attributes and 24 methods and properties, and 49 files of `protocol/` import it. `Network` and `Server` each still patch one function into it. Most parts need its view, its time, its links and its timers, which all change, so each would need four or more arguments in its place. We did not make that change so close to a release.

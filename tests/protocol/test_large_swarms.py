@@ -92,7 +92,7 @@ def test_a_detour_costs_a_few_copies_and_a_first_poll_takes_none(monkeypatch):
     assert 0 < once <= 4 and 0 < copies(2) - 2 * once <= 4 * routes.MIN_RELAYS
 
 
-def test_a_stream_of_leavers_does_not_renew_the_sample_of_a_grid():
+def test_a_search_in_a_grid_polls_one_sample_and_no_more_once_that_has_answered():
     swarm = WatchedSwarm(60, rules={"mesh_peers": 4}, gradient=60)
     swarm.wait(1)
     peer = swarm.hosts[9].peer
@@ -104,7 +104,6 @@ def test_a_stream_of_leavers_does_not_renew_the_sample_of_a_grid():
     assert len(poll.awaited) == SOUGHT_AT_ONCE
     for voter in poll.awaited:
         poll.hear(voter, peer.follower.status())
-    poll.doubt_answers(peer.ctx.now + 1)
     poll.look_for(distant)
     assert not poll.awaited
 

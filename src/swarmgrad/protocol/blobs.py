@@ -1,7 +1,5 @@
 """The blobs that a peer keeps in memory, each until some height is committed."""
 
-from collections.abc import Callable, Iterable
-
 from swarmgrad.crypto.hashing import Blob
 
 
@@ -17,10 +15,5 @@ class BlobCache:
         entry = self._blobs.get(digest)
         return entry[0] if entry else None
 
-    def release(self, digests: Iterable[bytes]) -> None:
-        for digest in digests:
-            self._blobs.pop(digest, None)
-
-    def sweep(self, height: int, is_due: Callable[[bytes], bool]) -> None:
-        """A blob outlives its height for as long as it `is_due`."""
-        self._blobs = {name: held for name, held in self._blobs.items() if held[1] >= height or is_due(name)}
+    def sweep(self, height: int) -> None:
+        self._blobs = {name: held for name, held in self._blobs.items() if held[1] >= height}

@@ -248,10 +248,10 @@ class Core:
             fields = {"reason": describe(error), "type": type(error).__name__, "traceback": trace}
             self.effects.append(Mishap("mishandled", fields, error))
 
-    def forget_old(self, is_due: Callable[[bytes], bool] = lambda _: False) -> None:
-        """Forget what the last commit made useless. A blob stays in memory for as long as it `is_due`."""
+    def forget_old(self) -> None:
+        """Forget what the last commit made useless."""
         self.committed_at = self.now
-        self.blobs.sweep(self.view.opened, is_due)
+        self.blobs.sweep(self.view.opened)
         self.timers = [timer for timer in self.timers if timer[2].open]
         heapq.heapify(self.timers)
 
@@ -297,10 +297,8 @@ class Scope:
 
         self.after(delay, review)
 
-    def run(
-        self, job: Job[R], then: Callable[[R], None] | None = None, *, even_if_closed: bool = False
-    ) -> None:
-        """A job that has not begun is dropped with the scope. `even_if_closed` still reports one that has.
+    def run(self, job: Job[R], then: Callable[[R], None] | None = None) -> None:
+        """The job is dropped with the scope, and so is its result if it has begun.
 
         If a foreign job fails, `then` gets None where that is among its results, and otherwise is not called.
         """
@@ -311,7 +309,7 @@ class Scope:
                 if not job.deferrable:
                     return
                 result = None
-            if then and (self.open or even_if_closed):
+            if then and self.open:
                 with own_state() if job.vital else nullcontext():
                     then(result)
 

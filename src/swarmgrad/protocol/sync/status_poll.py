@@ -140,18 +140,6 @@ class StatusPoll:
             return peers
         return {peer for peer in unheard(ANSWER_LIFE_SECONDS) if now >= self._sought[peer] + SEARCH_SECONDS}
 
-    def doubt_answers(self, before: float) -> None:
-        """Those who gave such an early answer may have gone since, so the next search takes a new sample.
-
-        Beyond a mesh, notices can come every second. The answers then only expire with their age.
-        """
-        if not self._ctx.view.meshed:
-            return
-        heard_at = self._heard_at
-        if stale := [p for p, since in self._sought.items() if since <= heard_at.get(p, -inf) < before]:
-            self._sought = {peer: since for peer, since in self._sought.items() if peer not in stale}
-            self._asked_at = -inf
-
     @property
     def blank(self) -> set[PeerId]:
         """The voters whose last word was that they have lost their ledgers, and may not vote yet."""
