@@ -42,7 +42,7 @@ A wrong update in a run's last step gets no trial, since no try follows. It does
 
 ## What attackers still cost
 
-[The results](../docs/results.md#under-attack) have the rates on real peers. The lasting costs are those that earn no miss: withholding slices, signing after the deadline, and wasting a turn as leader.
+[More figures](more-figures.md#under-attack) has the rates on real peers. The lasting costs are those that earn no miss: withholding slices, signing after the deadline, and wasting a turn as leader.
 
 One cure for the last was weighed and not built. Members with misses could lead last, which would keep `lurk` from leading after its first try. But attackers can give misses to honest mates, so they could thin out the order until enough allies lead in a row to close a try alone.
 
@@ -50,7 +50,7 @@ Among 60 simulated peers on home links with NAT, `lurk` cost a tenth: 7.1 batche
 
 ## Steering
 
-[The results](../docs/results.md#steering) have the figures. The reference is a run with steps of the same sizes that takes the batches in their order, since chance alone moves each step of an unpaired run by 0.2.
+[More figures](more-figures.md#steering) has the figures. The reference is a run with steps of the same sizes that takes the batches in their order, since chance alone moves each step of an unpaired run by 0.2.
 
 We had expected the job's seed to end the choice among rounding errors. It does so only within one step. A batch that returns has another job, and so another error.
 The gradients here have a few values 32 times as large as the rest, which makes their rounding coarser than that of even values.
