@@ -2,9 +2,9 @@
 
 **Found by** [a trial with fresh scripts](../fresh-scripts-and-data.md).
 
-**How it shows.** A model has six heads, and each batch reaches one of them. `init` says that the task matches the script's loop. After 90 steps of SGD with momentum, the run's heads differ from the script's by half of their movement. The held-out loss is 0.591, where the script has 0.739.
+**How it shows.** A model has six heads, and each batch reaches one of them. `init` says that the task matches the script's loop. After 90 steps of SGD with momentum, the run's heads differ from the script's by half of their movement. The held-out loss is 0.5915, where the script has 0.7387.
 
-**Cause.** PyTorch's optimizers skip a weight whose gradient is `None`. A run's gradient is one vector, so such a weight gets zeros, and its momentum goes on moving it. The run therefore trains as the script would with `zero_grad(set_to_none=False)`, which gave 0.591 in plain PyTorch. The test against the loop does not see this, because its copy of the run's optimizer skips those weights too.
+**Cause.** PyTorch's optimizers skip a weight whose gradient is `None`. A run's gradient is one vector, so such a weight gets zeros, and its momentum goes on moving it. The run therefore trains as the script would with `zero_grad(set_to_none=False)`, which gave 0.5908 in plain PyTorch. The test against the loop does not see this, because its copy of the run's optimizer skips those weights too.
 
 These are the held-out losses of that model in plain PyTorch, with one seed:
 

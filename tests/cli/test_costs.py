@@ -51,3 +51,14 @@ def test_the_organizer_is_told_what_its_volunteers_will_fetch(cli, tmp_path):
     said = cli("init", tmp_path / "run.toml", "--home", tmp_path / "home", "--address", "127.0.0.1:7433")
     held = sum(path.stat().st_size for path in (tmp_path / "home/shards").iterdir()) / 1e6
     assert 10 * held <= int(re.search(r"upload all of that: (\d+) MB", said)[1]) <= 15 * held
+
+
+def test_a_volunteer_is_told_the_traffic_of_a_lone_crews_run_if_more_members_come(run):
+    """Two members exchange nothing. Five sent up to two bytes for each float and step."""
+    task = replace(run.task, tensors=(TensorSpec("weights", (10**6,), "trained"),))
+    run = replace(run, task=task, steps=1000, step_seconds=1.0)
+    told = dict(costs(run, Settings()))
+    assert told["Upload"].startswith("only small messages")
+    assert re.fullmatch(r"about 2\.\d GB each way in all, if more than 2 members come", told["Traffic"])
+    assert dict(costs(run, Settings(monthly_upload_bytes=10**9)))["Traffic"].startswith("about 1.0 GB")
+    assert "Traffic" not in dict(costs(replace(run, expected_peers=16), Settings()))

@@ -15,6 +15,7 @@ from swarmgrad.node.setup.capacity import (
 from swarmgrad.node.setup.forecast import Expectation, Forecast
 from swarmgrad.node.setup.task_memory import activation_bytes, frozen_bytes
 from swarmgrad.node.setup.workload import expected_peers
+from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import CENTERED_CLIPPING
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.terminal import duration
@@ -50,20 +51,27 @@ def costs(run: Run, settings: Settings) -> Iterator[tuple[str, str]]:
         yield "Download", first
     else:
         forecast = Forecast.of(run, Expectation(expected_peers(run)), "internet")
-        rate = forecast.upload_bytes(task.local_steps, run.precision) / run.step_seconds
-        daily = min(rate, 125_000 * (settings.upload_mbit or rate)) * seconds
-        limit = settings.monthly_upload_bytes
-        traffic = (
-            f"about {amount(min(daily, limit or daily))} in {period}" if daily else "only small messages"
-        )
+        sent = _sent(forecast.upload_bytes(task.local_steps, run.precision), run, settings, seconds)
+        traffic = f"about {amount(sent)} in {period}" if sent else "only small messages"
         yield "Download", f"{first}, and then {'at most ' * settings.watching}{traffic}"
         if not settings.watching:
             yield "Upload", f"{traffic}, and whatever newcomers fetch from this peer"
+        if forecast.crews == 1:  # It sends little, but a second crew must exchange the gradients with it.
+            codec = Codec(forecast.floats, 1, run.precision)
+            busy = amount(_sent(codec.size("input") + codec.size("slice"), run, settings, seconds))
+            yield "Traffic", f"about {busy} each way in {period}, if more than {forecast.peers} members come"
         yield (
             "Duration",
             f"about {duration(steps * run.step_seconds)} for {steps:,} steps, if the organizer is right",
         )
         yield from () if settings.watching else _too_slow(run, settings)
+
+
+def _sent(in_a_step: int, run: Run, settings: Settings, seconds: float) -> float:
+    """The bytes in so many seconds, within the volunteer's own limits."""
+    rate = in_a_step / run.step_seconds
+    sent = min(rate, 125_000 * (settings.upload_mbit or rate)) * seconds
+    return min(sent, settings.monthly_upload_bytes or sent)
 
 
 def _writes(run: Run, settings: Settings, seconds: float, period: str) -> str:
