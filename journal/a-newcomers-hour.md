@@ -47,8 +47,35 @@ swarmgrad did. Uploading to the hub, a GPU and peers on several machines were no
 
 ## A second newcomer
 
-A second tester, who had read only the rewritten manual, pretrained, fine-tuned on two chat formats and ported a PyTorch example. All four runs trained and exported.
-Besides the late loss and some of the forecast's sentences, that tester met two new faults, and both are fixed:
+The second tester was a model that had not seen the source. It had read the specification, the README and [Organizing](../docs/organizing.md), and tried commit 1ad9c7b5.
+It had to follow three links: to Tasks for LoRA and pretraining, to Scripts for the port, and to Verifying in search of a loader.
+**The machine was busy,** at loads of 35 to 155 on 32 cores, and each time is a single reading in seconds. Packages came from a nearby cache.
+
+| From a fresh clone | Seconds | Outcome |
+|---|--:|---|
+| `scripts/demo`, with its own installation | 193 | It trained and printed a sample. Its held-out loss fell from 5.62 to 1.30 at step 298, and rose to 1.37 by step 500 |
+| `scripts/test --quick`, held to four shared cores by `taskset` | 1,919 | 4,713 passed and 28 failed as expected. No page said how to limit the workers |
+| The README's 20 peers with three liars, and `verify` | 64 and 3 | All three were banned by step 3, and `verify` recomputed the evidence |
+| Building a wheel, and installing it with `[hf]` beside PyTorch | 32 and 38 | It founded all the runs below |
+| `pip install git+file://...` beside PyTorch | 48 | It was the first run's volunteer, and also trained with `local` |
+
+| Run | Peers | Steps | `init` | `join` | `export` | Held-out loss |
+|---|--:|--:|--:|--:|--:|---|
+| `text`, on a folder of 41 files | 2 | 150 | 6 | 39 | 3 | 5.66 to 2.13 |
+| A Llama of 6.5M, on the same folder | 1 | 200 | 24 | 218 | 12 | 10.82 to 5.72 |
+| LoRA on SmolLM2-135M-Instruct, from `messages` | 1 | 40 | 81 | 269 | 37, merged | 3.77 to 0.0009 |
+| The same, from a ShareGPT array | 1 | 40 | 63 | 191 | 26 | 5.03 to 0.0008 |
+| PyTorch's MNIST example, written from memory, on scikit-learn's digits | 2 | 96 | 65 | 92 | 6 | 2.31 to 0.34 |
+
+Each second peer came by an invitation, over loopback. The chats were made from templates, which explains their low loss.
+
+- The Llama and the merged model load with `AutoModelForCausalLM`, and the adapter with `PeftModel`. Both fine-tunes answered four of four test prompts in their data's form, three of them with unseen words. The base model answered none so.
+- `AutoPeftModelForCausalLM` could not be checked, because it met [the time-out that overflows](bugs/hub-time-out-overflows.md) while it fetched the base.
+- The ported script's own code loads its export, and gets 267 of 297 test digits right. Its plain loop also got 267. `init` first refused Adadelta and then a missing `schedule_by_epoch=True`, and each message named the cure.
+- The available torchvision did not fit the installed PyTorch, so the script used a small `Dataset` of its own.
+- The manual's code that samples a `text` export took 5 s with one thread. With PyTorch's default threads on the overloaded machine, it was stopped after ten minutes.
+
+Besides the late loss and some of the forecast's sentences, the tester met two new faults, and both are fixed:
 
 - A peer that took over ten seconds to load its model said that it had left, and then that it was back.
 - The example run file trains the `text` task, and nothing said how to load its export. The manual now has the code, and a test runs it.
