@@ -40,7 +40,7 @@ cases out. This file keeps the rules and limits that were cut and still hold.
 - The loop runs in a temporary folder. Outside that folder, the usual calls that write, move or remove files do nothing. Any other change to a file ends the test, and so does starting a program. With Landlock, the kernel also stops native libraries from writing.
 - A script without a loop is tested for eight steps against the usual loop. A schedule that seems to end within two thirds of the run is then refused, unless `schedule_by_epoch` is given.
 - A loader may have PyTorch's sequential, random, subset, weighted or distributed sampler, or a fixed list of rows or batches. Any other sampler is refused, as are a data set with `set_epoch` and a loader with its own `__iter__`. Workers are not used. With a `DistributedSampler`, a batch is the mean over all ranks.
-- A list of batches is used whole, and each batch counts equally in the held-out loss. If a script fails on part of a batch, `init` gives every peer whole batches.
+- A list of batches is used whole, and each batch counts equally in the held-out loss. Training always takes whole batches, and only tests take parts. If a script fails on a part, or `[task]` has `whole_batches = true`, tests take whole ones too.
 - The optimizer must have no state and no step hooks. Its rates and momentum are recorded to within 0.1%.
 - A parameter that gets no gradient from 32 trial batches does not decay. If only some batches reach a parameter, `init` refuses the script when decay would cost that parameter over 2% more than in PyTorch. With `Adam` it refuses any such parameter that decays.
 - Behind frozen layers, `checkpoint` needs `use_reentrant=False`.

@@ -226,7 +226,7 @@ def _foretell(charter: Charter, planned: Run, stopwatch: Stopwatch) -> None:
         say(f"These crews fill only {counted:,} of a step's {full:,} places: lower step_batches.")
     if gradient:
         worth = forecast.worth(length, planned.steps, precision)
-        say(f"The swarm is worth {worth:.2f} such machines: it learns so many times as fast as one alone.")
+        say(f"The swarm is worth {worth:.2f} such machines, judged by the time that it takes to learn.")
         if worth < UNCERTAINTY:
             verb = "would" if worth < 1 else "may"
             say(f"One machine alone {verb} be quicker.")

@@ -89,7 +89,7 @@ class Task(ABC):
 
     @abstractmethod
     def gradient(self, parameters: Vector, seed: bytes, share: float) -> Vector:
-        """The mean gradient on `share` of the batch that `seed` fixes. Auditors repeat this call.
+        """The mean gradient on `share` of the batch that `seed` fixes. Only tests take less than all.
 
         The result may be a buffer that the next call overwrites.
         """
@@ -157,7 +157,7 @@ class Task(ABC):
         return None
 
     def settle_batch_size(self) -> bool:
-        """Whether a training script needs whole batches, even from slow peers. If so, it now takes them."""
+        """Whether a training script needs whole batches, even in tests. If so, it now takes them."""
         return False
 
     def batches_to_deal(self) -> int:

@@ -47,7 +47,7 @@ class Setup:
     has_loop: bool = False
     """Whether a training script keeps its own loop, against which its task is tested."""
     whole_batches: bool = False
-    """Whether a training script gets a whole batch even where a slow peer asks for a part of one."""
+    """Whether a training script gets a whole batch even where a test asks for a part of one."""
     _leaf: dict[merkle.Part, bytes] = field(default_factory=dict, init=False, repr=False, compare=False)
     """The last one that was read. It is read and checked once for each round, and not for each step."""
 
