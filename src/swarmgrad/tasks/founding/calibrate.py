@@ -44,7 +44,7 @@ PLAIN_EFFORTS = 2 * [*range(1, FULL_EFFORT + 1)]
 FITTED_SHARE = 1e-3
 """Of the untrained model's radius. A model with shorter gradients counts as fitted."""
 CONTROL_BATCHES = 3
-HELD_OUT_GRADIENTS, TWIN_GRADIENTS = 2, 2
+HELD_OUT_GRADIENTS, TWIN_GRADIENTS = 6, 2
 """About how many gradients the held-out loss and a second process take as long as."""
 
 
