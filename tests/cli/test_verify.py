@@ -96,7 +96,7 @@ def assert_any_change_is_a_fault(home, cli, pattern):
     data = path.read_bytes()
     for offset in (0, 7, 8, len(data) // 2, -81, -41, -40, -33, -32, -1):
         flip(path, offset)
-        assert path.name in cli("verify", home, fails=True)
+        assert path.name in (said := cli("verify", home, fails=True)) and "join --repair" in said
         path.write_bytes(data)
     index = 40 + 40 * int.from_bytes(data[-40:-32], "little")
     for changed in (b"", data[:-1], data + b"\0", data[:-index] + b"\0" + data[-index:]):

@@ -186,7 +186,7 @@ def _check_target(target: Path, reader: Stored, *, force: bool) -> None:
         run = facts_of(target).get("run")
         if run != reader.run_id.hex() and run not in [name.hex() for name in lineage_of(reader.home)]:
             held = "the export of another run" if run else "something other than an export"
-            raise UserError(f"{target} holds {held}: choose another name, or add --force to replace it")
+            raise UserError(f"{target} holds {held}: move it away, or add --force to `swarmgrad export`")
 
 
 def _write(tensors: dict[str, Vector], facts: dict[str, str], path: Path) -> None:

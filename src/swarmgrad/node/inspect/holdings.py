@@ -144,9 +144,12 @@ def earlier_runs(home: Home) -> list[Home]:
 def check_files(home: Home, run: Run) -> int:
     """Hash every byte of every pack and data shard, and return how many files that was."""
     shards = _held_shards(home, run)
-    for path, right in shards.items():
-        require(right, f"{path} is damaged")
-    return len(shards) + check_packs(home.packs)
+    try:
+        for path, right in shards.items():
+            require(right, f"{path} is damaged")
+        return len(shards) + check_packs(home.packs)
+    except Invalid as error:
+        raise Invalid(f"{error}: `swarmgrad join --repair` sets it aside") from error
 
 
 def repair(home: Home, run: Run) -> int:

@@ -261,7 +261,7 @@ def _try_smallest_batch(task: Task, parameters: Vector, batch: bytes) -> None:
             raise
         _gradient(task, parameters, batch)  # A bad record fails here too, with its own error.
         raise UserError(
-            f"the task fails on part of a batch, which the tests of each machine take, with {describe(error)}: "
+            f"the task fails on part of a batch, which the tests of machines take, with {describe(error)}: "
             "take the batch's size from its tensors, and not from a constant"
         ) from error
 
