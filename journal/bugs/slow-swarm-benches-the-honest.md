@@ -37,6 +37,8 @@ We simulated 15 swarms of 10 to 20 members. Each was slowed down twice, while a 
 
 The last option made a few more steps, but benched no fewer, so we left it out. We also thought of cutting every score to one after 128 steps, which would bound each term on the bench. An attacker could then veto twice as often, since a veto can give its mate a miss too.
 
+The load of seed 711 then kept `progress` in one run. Its slowdown again gave four members two tries alone, and their scores did not change. That run failed `pause-says-why` once. A peer had computed five old steps again during a true pause, and the checker took those for new steps.
+
 **Test.** `test_the_crew_that_had_no_job_as_the_swarm_slowed_down_is_forgiven_too`.
 
 **Open.** While a swarm adapts to a slowdown, a minority with stale times can still miss twice. A member that crashes during its jobs gets misses too, since the ledger cannot tell a crash from a veto. `test_a_member_that_crashes_in_two_jobs_trains_again_soon` is a strict expected failure.
