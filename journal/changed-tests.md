@@ -889,3 +889,7 @@ The sleep in `test_large_rounds.py` was later taken out again, which restores th
 | `test_a_card_has_the_runs_facts_and_the_command_that_checks_them` | A member without a name has "no name given" in its cell, which was empty. The card must also explain how a crew is credited | The card's words changed on purpose, and the test demands more. A second reader agrees |
 
 `test_large_swarms.py` no longer calls `StatusPoll.doubt_answers`, which the product never called and which is deleted. In that test's swarm it returned at once. The assertions are unchanged, and the test has a name that says what they show. A second reader agrees, and found that `test_peer.py`, `test_leaders.py` and `test_last_evaluation.py` only follow new names. `test_default_bits.py` now states a batch's time, so that founding measures none, and demands the same bits.
+
+### A pause during which a peer rebuilds its model
+
+The checker's `pause-says-why` failed once in a load. In a true pause at step 413, a peer rebuilt its model and so applied steps 409 to 413 again. The checker took that for training during a pause. It now counts only steps above the one at which the peer paused. `tests/promises/test_pauses.py` shows that three new steps still fail it. The reader who found the cause is not the one who made the change.

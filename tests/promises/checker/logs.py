@@ -202,7 +202,10 @@ def pauses(history: History) -> Verdict:
         for event in life.of("paused"):
             verdict.expect(event.get("reason"), f"peer {life.peer} paused without a reason")
         if (changes := life.of("paused", "unpaused")) and changes[-1]["event"] == "paused":
-            later = [event for event in life.of("applied") if event["time"] > changes[-1]["time"] + 5]
+            # A peer that rebuilds its model applies earlier steps again, which is no training.
+            since = changes[-1]["time"]
+            stood = max((e["step"] for e in life.of("committed") if e["time"] <= since), default=0)
+            later = [e for e in life.of("applied") if e["time"] > since + 5 and e["step"] > stood]
             verdict.expect(len(later) < 3, f"peer {life.peer} trains on, but still says that it is paused")
     return verdict
 
