@@ -2,9 +2,9 @@
 
 **Found by** [a trial with fresh scripts](../fresh-scripts-and-data.md).
 
-**How it shows.** A model has six heads, and each batch reaches one of them. `init` says that the task matches the script's loop. After 90 steps of SGD with momentum, the run's heads differ from the script's by half of their movement. The held-out loss is 0.5915, where the script has 0.7387.
+**How it shows.** A model has six heads, and each batch reaches one of them. `init` said that the task matches the script's loop. After 90 steps of SGD with momentum, the run's heads differ from the script's by half of their movement. The held-out loss is 0.5915, where the script has 0.7387.
 
-**Cause.** PyTorch's optimizers skip a weight whose gradient is `None`. A run's gradient is one vector, so such a weight gets zeros, and its momentum goes on moving it. The run therefore trains as the script would with `zero_grad(set_to_none=False)`, which gave 0.5908 in plain PyTorch. The test against the loop does not see this, because its copy of the run's optimizer skips those weights too.
+**Cause.** PyTorch's optimizers skip a weight whose gradient is `None`. A run's gradient is one vector, so such a weight gets zeros, and its momentum goes on moving it. The run therefore trains as the script would with `zero_grad(set_to_none=False)`, which gave 0.5908 in plain PyTorch. The test against the loop did not see this, because its copy of the run's optimizer skips those weights too.
 
 These are the held-out losses of that model in plain PyTorch, with one seed:
 
@@ -18,6 +18,10 @@ These are the held-out losses of that model in plain PyTorch, with one seed:
 
 With SGD the difference passes. With Adam it acts like a higher rate for those weights.
 
-**Open.** A true fix needs each gradient to say which tensors it has reached, [as for weight decay](unused-weights-decay.md). That changes the run format. A refusal would also turn away every mixture of experts and every model with stochastic depth, and its only advice would be to make the loop train as the run does.
+**Fix.** `init` refuses a loop whose optimizer skips a weight that has had a gradient before, unless that is SGD without momentum. It names the weight, and advises `zero_grad(set_to_none=False)`. The loop then trains as the run does, and is accepted. To skip such a weight in the run, each gradient would have to say which tensors it has reached, [as for weight decay](unused-weights-decay.md). That would change the run format.
 
-**Test.** `test_a_loop_whose_momentum_skips_an_idle_head_is_not_said_to_match` in `tests/tasks/test_script_loop.py` is a strict expected failure.
+With that change to the six-headed script, `init` accepted it, and the export's weights were within 1% of the script's movement. The script `experts` in [sound_scripts.py](../sound_scripts.py) may now need the same change. It was not run again.
+
+**What is left.** The test sees only the weights that its 60 steps reach, and only in a script that has a loop. PyTorch's Adam also counts a weight's steps from its first gradient, and a run counts from its first step. So their corrections of the moments differ for a while.
+
+**Tests.** `test_a_loop_whose_optimizer_skips_an_idle_head_is_refused_with_advice_that_works` and `test_an_idle_head_that_a_run_would_not_move_is_accepted` in `tests/tasks/test_script_loop.py`.

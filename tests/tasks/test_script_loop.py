@@ -415,12 +415,29 @@ def test_a_native_library_cannot_write_there_either(init, owned):
     assert init(after_epoch=write)[1].startswith(MATCHES.format(6, 1))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/momentum-moves-idle-weights.md")
-def test_a_loop_whose_momentum_skips_an_idle_head_is_not_said_to_match(init):
+HEADS = {
+    "model": "model.append(nn.Identity())[3].heads = nn.ModuleList(nn.Linear(4, 4) for _ in range(4))",
+    "loss": "F.cross_entropy(model[3].heads[int(y[0])](model(x)), y)",
+}
+
+
+@pytest.mark.parametrize(
+    "optimizer", ["SGD(model.parameters(), 0.1, momentum=0.9)", "AdamW(model.parameters(), 0.01)"]
+)
+def test_a_loop_whose_optimizer_skips_an_idle_head_is_refused_with_advice_that_works(init, optimizer):
     """PyTorch leaves a head alone in the steps that do not reach it. A run's momentum goes on moving it."""
-    with pytest.raises(UserError, match="heads"):
-        init(
-            model="model.append(nn.Identity())[3].heads = nn.ModuleList(nn.Linear(4, 4) for _ in range(4))",
-            loss="F.cross_entropy(model[3].heads[int(y[0])](model(x)), y)",
-            optimizer="SGD(model.parameters(), 0.1, momentum=0.9)",
-        )
+    with pytest.raises(UserError, match=r"skips '3\.heads\.\d\.weight'.*zero_grad\(set_to_none=False\)"):
+        init(**HEADS, optimizer=optimizer)
+    mended = LOOP.replace("zero_grad()", "zero_grad(set_to_none=False)")
+    assert MATCHES.format(60, 10) in init(**HEADS, optimizer=optimizer, loop=mended)[1]
+
+
+@pytest.mark.parametrize(
+    "parts",
+    cases(
+        no_momentum=HEADS | {"optimizer": "SGD(model.parameters(), 0.1)"},
+        never_reached={"model": HEADS["model"]},
+    ),
+)
+def test_an_idle_head_that_a_run_would_not_move_is_accepted(init, parts):
+    assert MATCHES.format(60, 10) in init(**parts)[1]

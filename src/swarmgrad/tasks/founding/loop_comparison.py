@@ -108,6 +108,8 @@ class _Comparison:
         self._left = built
         """The tensors after the last step. What the loop does between steps counts towards the next."""
         self._last_moves: dict[str, float] = {}
+        self._reached: set[str] = set()
+        """The weights that have had a gradient other than zero."""
         self._longest = 0.0
         self.steps = self.epochs = 0
 
@@ -118,14 +120,26 @@ class _Comparison:
                 f"the script's loop adds up {len(step.parts)} batches for step {self.steps}, and its task "
                 f"{self._task.accumulate}: give ScriptTask that number, as in accumulate={len(step.parts)}"
             )
-        self._compare_moves(step, self._place_in_schedule(step))
+        self._compare_moves(step, place := self._place_in_schedule(step))
         self._compare_gradients(step)
         if step.changed:
             raise self._difference(
                 step, f"the loop has changed {step.changed[0]!r}, which a swarm would hold fixed",
                 "let the optimizer train it from the start, or make it a buffer that `loss` updates",
             )  # fmt: skip
+        self._refuse_skipped_weights(step, place)
         self._left = step.after
+
+    def _refuse_skipped_weights(self, step: Step, place: int) -> None:
+        """PyTorch's optimizers skip a weight that has no gradient. A run gives it zeros, and steps it."""
+        skipped = self._reached - step.gradients.keys() if step.is_own_loop else set()
+        if names := [name for name in self._optimizer.coasting(place) if name in skipped]:
+            more = f" and {count(len(names) - 1, 'other weight')}" * (len(names) > 1)
+            raise self._difference(
+                step, f"the loop's optimizer skips {names[0]!r}{more} for lack of a gradient, and a swarm's "
+                "momentum would not", "call zero_grad(set_to_none=False) in the loop, so that both do alike",
+            )  # fmt: skip
+        self._reached.update(name for name, gradient in step.gradients.items() if gradient.any())
 
     def _place_in_schedule(self, step: Step) -> int:
         by_epoch = self._task.schedule_by_epoch
@@ -222,6 +236,11 @@ class _RunsOptimizer:
             if spec.name == "sgd"
             else (torch.optim.Adam if spec.name == "adam" else torch.optim.AdamW)(groups, eps=spec.epsilon)
         )
+
+    def coasting(self, place: int) -> list[str]:
+        """The weights whose earlier gradients still count in this step, through the optimizer's state."""
+        remembers = self._spec.name != "sgd" or momentum(self._spec, place)
+        return [name for name, own in self._own.items() if remembers and learning_rate(own, place)]
 
     def repeat(self, step: Step, place: int) -> Iterator[tuple[str, Any]]:
         """How far each tensor moves from the loop's weights, on the loop's gradients."""
