@@ -83,6 +83,23 @@ These readings are from an AMD processor with bfloat16, at loads of 40 to 100 on
 Torch's huge pages were tried again. A gradient of the Llama of 3M, whose scores fill 100 MB, fell from 351 and 367 ms to 176 and 210, and `init` saved 2 to 3 s of system time.
 They stay off. Set for `init` alone, they would make its forecast too hopeful for peers. For peers, their cost in memory has not been measured.
 
+## A Llama of 1.3B, with 100 MB of text
+
+One `init` with `--threads 4`, at loads of 40 to 140, took 2,080 s, with 4,278 s of processor time and a peak of 28 GB. Its batches have 4,096 tokens.
+
+| Stage | Minutes |
+|---|--:|
+| Imports, random weights and the data | 1 |
+| Building the model and its trials, up to the first forecast | 2 |
+| Four gradients | 2 |
+| The held-out loss | 11 |
+| Repeating a gradient, here and in the second process | 5 |
+| The references and the test of accuracy | 11 |
+| Timing a gradient on one thread | 3 |
+
+The load rose during the later stages. The held-out loss and the test of accuracy use PyTorch's float32, which is several times slower on this processor than exact arithmetic.
+The held-out loss took as long as 20 gradients, where the estimate of the time left had allowed for 2. It now allows for 6.
+
 ## Left open
 
 - A script's `init` imports torch three times in a row: in the founder, in the second process and in the process that runs the loop. That was 16 s of 23 for the digits example. Starting them early would import torch before the script does, which changes what a script's own settings act on.
