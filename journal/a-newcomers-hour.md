@@ -37,7 +37,7 @@ message named the cure. It named Adam and a rate in place of Adadelta after 4 s,
 | Without `PYTHONPATH`, `init` tells the organizer to get the script from the run's organizer. The manual showed that variable only for `local` | Fixed: the organizer is told to set `PYTHONPATH` |
 | The two forecasts of one `init` can lie far apart. The small Llama was worth 0.28 in the first and 0.87 in the second, which the fix above should lower to about 0.55 | Fixed: a small model is timed before its only forecast. Plain PyTorch was also [timed in the wrong type](bugs/worth-is-too-hopeful.md#plain-pytorch-was-never-timed-in-bfloat16) |
 | A script that forgets `setup.folder` is founded. `init` only says that volunteers need the data's files beside the code, although the run carries them | Fixed: `init` refuses it, and names `setup.folder`. It cannot see a file that native code opens |
-| The forecast's advice for the script was a model or batch that takes four times as long. It did not mention [sharing a step among crews](../docs/scripts.md#sharing-a-step-among-crews) | open |
+| The forecast's advice for the script was a model or batch that takes four times as long. It did not mention [sharing a step among crews](../docs/scripts.md#sharing-a-step-among-crews) | Fixed: it names `step_batches` and the smaller batch |
 | All three language runs showed the loss of step 0 until they ended, since peers measure it only in spare time. The example file does not mention `validation_steps` | Fixed: the second loss comes four times as soon, and the examples set `validation_steps` |
 | With one crew, a step has "about 0 MB of upload", which reads like a mistake | Fixed: it says "hardly any upload" |
 | In the model card, members without a name have an empty cell, and each of the two is credited with all 60 batches, without a word on crews | Fixed |

@@ -92,13 +92,13 @@ One `init` with `--threads 4`, at loads of 40 to 140, took 2,080 s, with 4,278 s
 | Imports, random weights and the data | 1 |
 | Building the model and its trials, up to the first forecast | 2 |
 | Four gradients | 2 |
-| The held-out loss | 11 |
-| Repeating a gradient, here and in the second process | 5 |
-| The references and the test of accuracy | 11 |
+| The held-out loss | 10 |
+| Repeating a gradient, here and in the second process | 6 |
+| The references and the test of accuracy | 10 |
 | Timing a gradient on one thread | 3 |
 
 The load rose during the later stages. The held-out loss and the test of accuracy use PyTorch's float32, which is several times slower on this processor than exact arithmetic.
-The held-out loss took as long as 20 gradients, where the estimate of the time left had allowed for 2. It now allows for 6.
+The held-out loss took as long as about 20 gradients, where the estimate of the time left had allowed for 2. It now allows for 6.
 
 ## Left open
 
