@@ -4,9 +4,10 @@ from collections import Counter
 
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.consensus.pool import Pool
 from swarmgrad.protocol.training.jobs import ComputeSlice, ComputeUpdate, PrepareStep
-from swarmgrad.protocol.types.entries import TimeUp
-from swarmgrad.protocol.types.training_messages import SliceShare
+from swarmgrad.protocol.types.entries import Tally, TimeUp
+from swarmgrad.protocol.types.training_messages import SliceShare, UpdateProof
 
 
 def jobs_begun(swarm, kind):
@@ -72,6 +73,29 @@ def test_members_begin_again_if_a_late_job_enters_the_plan_during_a_closing():
     assert sizes == {len(swarm.view.crews) - 1, len(swarm.view.crews)}
     assert swarm.view.state.training.previous.number == number and not swarm.view.state.workers.notices
     assert swarm.view.state.training.last_step.batches == len(swarm.view.crews)
+
+
+def test_a_certificate_that_is_too_late_for_the_plan_costs_no_work(monkeypatch):
+    """Members once left the plan for it and then came back, when nobody would send its slices again."""
+    swarm = distant_swarm(20)
+    slices, late = jobs_begun(swarm, ComputeSlice), swarm.hosts[swarm.view.crews[0][0]]
+    swarm.expect(lambda: swarm.view.plan, 10)
+    swarm.pause(late)
+    swarm.expect(lambda: swarm.view.state.training.current.closing, 30)
+    attempt, add, proofs = swarm.view.state.training.current, Pool.add, swarm.sent(UpdateProof)
+
+    def add_no_more_tallies(pool, entry):
+        if not (isinstance(entry, Tally) and entry.try_number == attempt.number):
+            add(pool, entry)
+
+    monkeypatch.setattr(Pool, "add", add_no_more_tallies)
+    swarm.resume(late)
+    swarm.advance(1)
+    training = swarm.view.state.training
+    assert any(send.message.try_number == attempt.number for _, send, _ in proofs)
+    assert (training.previous.number, training.last_step.batches) == (attempt.number, len(attempt.crews) - 1)
+    sums = Counter((host.number, job.name) for host, job, _ in slices if host is not late)
+    assert max(sums.values()) == 1
 
 
 def test_a_crew_that_has_signed_two_roots_holds_up_nobody_until_the_deadline():

@@ -179,7 +179,8 @@ class Exchange:
         jobs = [
             (work, stage.certified_root(at)) for at, work in enumerate(attempt.works) if not work.is_trial
         ]
-        if not all(root for _, root in jobs):
+        # From a partial plan I follow only the ledger. Nobody would send its slices again if I came back.
+        if (self.columns and self.columns.tag != SLICE) or not all(root for _, root in jobs):
             jobs = [(work, root) for work, root in jobs if work.certified and attempt.closing]
         updates = tuple(Update(work.job, root) for work, root in jobs if root)
         return Plan(updates, attempt.columns, stage.view.rules.workload.step_batches) if updates else None
