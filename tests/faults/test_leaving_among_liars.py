@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from swarmgrad.cli.endings import explain
 from swarmgrad.lab.simulator import Profile
@@ -14,6 +15,7 @@ from swarmgrad.protocol.leaving import PATIENCE
 from swarmgrad.protocol.lifecycle import Wait
 from swarmgrad.protocol.lingering import QUIET_SECONDS
 from swarmgrad.protocol.types.messages import Submit
+from swarmgrad.protocol.types.net_messages import Want
 from swarmgrad.protocol.types.sync_messages import Status
 
 LIAR, HONEST = 6, range(6)
@@ -193,3 +195,17 @@ def test_a_leave_voids_a_request_whose_log_is_lost(tmp_path, restarted):
         swarm.feed(swarm.hosts[number], fx.Received(LIAR, Submit(request)))
     swarm.wait(2)
     assert swarm.view.has_left(7)
+
+
+def test_a_voter_that_denies_having_the_last_step_keeps_no_leaver_while_steps_go_on():
+    """The leaver is linked to less than a quorum, and somebody keeps asking it for blobs."""
+    swarm = WatchedSwarm(10, hidden=[2, 3, 4, 5, 7, 8, 9], gradient=0.5)
+    leaver, liar = swarm.hosts[9], swarm.hosts[LIAR].peer.follower
+    swarm.advance(3, swarm.hosts)
+    status = liar.sync._status
+    liar.sync._status = lambda: structs.replace(status(), held_step=0)
+    swarm.feed(leaver, fx.Leave())
+    for _ in range(20):
+        swarm.feed(leaver, fx.Received(0, Want(bytes(32))))
+        swarm.wait(1)
+    assert swarm.noted("departed", leaver) and leaver.stop

@@ -214,12 +214,21 @@ class Leaving:
             if ctx.options.data_bytes is None:  # A source or an archive stays for as long as it takes.
                 self._since = max(self._since, self._network.server.heirs.copied_at)
             return Wait.DATA
-        if not lacking or len(linked) - len(lacking) >= ctx.view.quorum:
+        if not lacking or len(linked) - len(lacking) >= ctx.view.quorum or self._has_been_passed(step):
             return None
         # They may only pretend to lack something, and my owner's limits may call for this break.
         if not self._reason and ctx.now < self._began + SERVING_SECONDS:
             self._since = max(self._since, self.lingerer.wanted_at(lacking))
         return Wait.LAST_STEP
+
+    def _has_been_passed(self, step: int) -> bool:
+        """Whether the present voters have stored a later step without me. A quorum then has this one too."""
+        view, state = self._ctx.view, self._ctx.view.state
+        return (
+            view.step > step
+            and state.training.stepped_at > state.seated_at
+            and self._ctx.me not in view.voters
+        )
 
     def _hands_over_data(self) -> bool:
         """Not before a break, which an owner's limits call for. A volunteer need not if a source stays."""
