@@ -7,8 +7,8 @@ import pytest
 from swarmgrad.lab.attacks import BUILT_IN, Attack
 from swarmgrad.lab.attacks.base import statement_in
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.tally import Tally
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Phase, Proposal, Vote

@@ -10,12 +10,12 @@ from math import inf
 
 from msgspec.structs import replace
 
-from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routes import group_of
 from swarmgrad.protocol.quorums import quorum
 from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.tally import Tally
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.commits import Certificate, Vote
 from swarmgrad.protocol.types.messages import Submission

@@ -5,13 +5,13 @@ from functools import cached_property
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import petitions
-from swarmgrad.protocol.consensus.tally import Tally as Signatures
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.petitions import Petition
 from swarmgrad.protocol.rules import closing, ledger, seats
 from swarmgrad.protocol.rules.events import Change
 from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.tally import Tally as Signatures
 from swarmgrad.protocol.types.entries import Announcement, Entry, Presence, Sum, Tally
 from swarmgrad.protocol.types.records import Forged, encode
 from swarmgrad.protocol.types.run import PeerId

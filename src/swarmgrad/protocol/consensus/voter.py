@@ -5,11 +5,11 @@ from collections.abc import Callable
 from swarmgrad.protocol.consensus.agreement import Agreement, Candidate
 from swarmgrad.protocol.consensus.collector import summed_voters
 from swarmgrad.protocol.consensus.stopwatch import Stopwatch
-from swarmgrad.protocol.consensus.tally import Tally
 from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.core_jobs import SaveRecord, WalRecord
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.rules import ledger
+from swarmgrad.protocol.tally import Tally
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Certified, Phase, Vote
 from swarmgrad.protocol.types.records import Signed, Statement

@@ -2,9 +2,9 @@
 
 from collections import Counter
 
-from swarmgrad.protocol.consensus.tally import Tally as Signatures
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.rules.state import Try
+from swarmgrad.protocol.tally import Tally as Signatures
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.commits import Certificate
 from swarmgrad.protocol.types.entries import Result, Shares, Tally
