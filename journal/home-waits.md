@@ -153,7 +153,7 @@ The two commits ran in turns on the idle machine, for 20 steps at 8 bits.
 
 A member trained for 19% of the time, wrote to its disk for 2%, and kept its uplink 51% busy. It waited for the plan for 9%, for inputs for 17%, for slices for 34% and for the commit for 34%. Of the last tenth to get the slices, 79% cannot punch. The slices travel in 1.9 s, where their bytes need about 1.6.
 
-**The wider leeway helped real peers less than the simulator had promised.** Steps 2 to 7 took 57, 61 and 59 s together, against 62 s before at 6 bits. In the middle run they took 7.2, 9.1, 13.7, 13.9, 10.2 and 6.9 s. So the first stated times are not the whole cause, and we did not trace these steps again. They are where to look first, since the later steps alone are within a few percent of the aim.
+**The wider leeway helped real peers less than the simulator had promised.** Steps 2 to 7 took 57, 61 and 59 s together, against 62 s before at 6 bits. In the middle run they took 7.2, 9.1, 13.7, 13.9, 10.2 and 6.9 s. So the first stated times are not the whole cause, and [Missed aims](missed-aims.md#why-the-first-attacked-steps-are-slow) traces the others. The later steps alone are within a few percent of the aim.
 
 ### Turnover
 
