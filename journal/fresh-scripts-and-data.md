@@ -2,7 +2,7 @@
 
 A tester who had written none of the fixes tried 29 new scripts, 54 new data files and six Hugging Face models through the command line. Results were compared with plain PyTorch and `transformers`, and not with swarmgrad's own reports. The tester was a model, and read the source to choose its cases.
 
-It found [five kinds of record](bugs/answers-passed-over.md) that trained the wrong thing, and [one kind of script](bugs/momentum-moves-idle-weights.md) that trained unlike its loop. Those are fixed.
+It found [five kinds of record](bugs/answers-passed-over.md) that trained the wrong thing, and [one kind of script](bugs/momentum-moves-idle-weights.md) that trained unlike its loop. `init` now reads or refuses those records, and refuses that script.
 
 ## Scripts
 
@@ -30,7 +30,7 @@ Each script that `init` accepted was trained by a single peer and exported. All 
 | **an average that is loaded after the loop** | 0.593 | 0.450 |
 | a shuffled validation loader with `drop_last` | not compared | |
 
-The four in bold differed, although `init` said that they match. It now refuses the one with six heads. The other three have lines in [the limits](../docs/limits.md#wrong-models). The last two of them lie beyond what [the test against the loop](bugs/only-the-loop-does-it.md) can see. With spectral norm, the exported vectors gave a norm of 1.84 where the weight had 2.33, and PyTorch's gave 2.25 for 2.28. That fits [the known lag](spectral-norm.md), but the cause was not isolated again.
+The four in bold differed, although `init` said that they match. It now refuses the one with six heads. The other three have strict expected failures, and lines in [the limits](../docs/limits.md#wrong-models). The last two of them lie beyond what [the test against the loop](bugs/only-the-loop-does-it.md) can see. With spectral norm, the exported vectors gave a norm of 1.84 where the weight had 2.33, and PyTorch's gave 2.25 for 2.28. That fits [the known lag](bugs/spectral-norm-lags.md), but the cause was not isolated in that script.
 
 `init` refused nine scripts, each for a real difference: clipping by value, BatchNorm with `momentum=None`, class weights only in the loop, a forgotten `model.train()`, a layer that thaws in the ninth epoch, a penalty that grows with the step, accumulation without dividing, a loop with one epoch fewer, and dropout that rises in the last epoch. For five of these, the message lists several possible causes and not the one.
 

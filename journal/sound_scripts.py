@@ -312,7 +312,8 @@ def loss(b):
 opt = optim.Adam(model.parameters(), 3e-3)
 yield ScriptTask(setup, model, loss, train, test, opt, epochs=3)
 for epoch in range(3):
-    simple_epoch(train, loss, opt)
+    for batch in train:
+        opt.zero_grad(set_to_none=False); loss(batch).backward(); opt.step()
 """
 SCRIPTS["adversarial-training"] = """
 model, (train, test) = nn.Sequential(nn.Flatten(), nn.utils.parametrizations.spectral_norm(nn.Linear(192, 16)), nn.Tanh(), nn.Linear(16, 3)), loaders(images, labels)

@@ -6,6 +6,8 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
+- [Momentum moves a weight in the steps that give it no gradient](momentum-moves-idle-weights.md)
+- [The vectors of spectral norm lag behind PyTorch's](spectral-norm-lags.md)
 - [A slowdown of the whole swarm benched honest members](slow-swarm-benches-the-honest.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)

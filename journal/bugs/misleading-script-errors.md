@@ -12,6 +12,6 @@
 
 **In format 7** every job takes whole batches, so a script may count on its batch size. `test_a_script_may_count_on_its_batch_size` in `tests/tasks/test_ordinary_scripts.py` now passes.
 
-**Open.** A SQLite file in WAL mode that a batch first reads is still refused, since a write in the data's folder looks like damage. The message gives the edit that mends it. There is no expected failure.
+**Open.** A SQLite file in WAL mode that a batch first reads is still refused, since a write in the data's folder looks like damage. The message gives the edit that mends it. `test_a_script_may_read_a_database_in_wal_mode` in `tests/tasks/test_ordinary_scripts.py` is a strict expected failure.
 
 **Tests.** `test_a_script_may_tune_torch` and the next two in `tests/tasks/test_ordinary_scripts.py`, `test_a_model_in_float64_is_refused_by_name_unless_it_trains_in_float32` and the next in `tests/tasks/test_script_like_pytorch.py`, and `test_a_script_that_rewrites_a_file_while_it_is_built_is_told_so` in `tests/tasks/test_script.py`.

@@ -20,8 +20,8 @@ With SGD the difference passes. With Adam it acts like a higher rate for those w
 
 **Fix.** `init` refuses a loop whose optimizer skips a weight that has had a gradient before, unless that is SGD without momentum. It names the weight, and advises `zero_grad(set_to_none=False)`. The loop then trains as the run does, and is accepted. To skip such a weight in the run, each gradient would have to say which tensors it has reached, [as for weight decay](unused-weights-decay.md). That would change the run format.
 
-With that change to the six-headed script, `init` accepted it, and the export's weights were within 1% of the script's movement. The script `experts` in [sound_scripts.py](../sound_scripts.py) may now need the same change. It was not run again.
+With that change to the six-headed script, `init` accepted it, and the export's weights were within 1% of the script's movement. The script `experts` in [sound_scripts.py](../sound_scripts.py) was refused at step 2 for the same reason. It now has that change, and `init` accepts it.
 
-**What is left.** The test sees only the weights that its 60 steps reach, and only in a script that has a loop. PyTorch's Adam also counts a weight's steps from its first gradient, and a run counts from its first step. So their corrections of the moments differ for a while.
+**Open.** The test sees only the weights that its 60 steps reach, and only in a script that has a loop. PyTorch's Adam also counts a weight's steps from its first gradient, and a run counts from its first step. So their corrections of the moments differ for a while.
 
-**Tests.** `test_a_loop_whose_optimizer_skips_an_idle_head_is_refused_with_advice_that_works` and `test_an_idle_head_that_a_run_would_not_move_is_accepted` in `tests/tasks/test_script_loop.py`.
+**Tests.** `test_a_loop_whose_optimizer_skips_an_idle_head_is_refused_with_advice_that_works` and `test_an_idle_head_that_a_run_would_not_move_is_accepted` in `tests/tasks/test_script_loop.py`. `test_a_head_that_falls_idle_after_150_steps_is_refused` is a strict expected failure.

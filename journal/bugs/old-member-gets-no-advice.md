@@ -14,4 +14,4 @@
 
 The manual tells members to upgrade first.
 
-**Test.** There is no expected failure any more. The one that ran release 0.3.0 went with format 6, and that release has not been tried against a run of format 7.
+**Test.** There is no expected failure any more. The one that ran release 0.3.0 went with format 6, and that release has not been tried against a run of format 7. The message comes from the old release, so only a test that installs that release can show it.

@@ -14,4 +14,4 @@
 
 **Tests.** `test_what_only_the_loop_does_is_refused`, `test_a_loop_that_cuts_its_epochs_short_is_refused` and `test_what_a_loop_does_only_late_in_an_epoch_is_refused` in `tests/tasks/test_script_loop.py`.
 
-No expected failure shows this limit.
+Two strict expected failures in that file show the limit: `test_a_rate_that_the_loop_cuts_every_150_steps_is_followed_or_refused` and `test_an_average_that_is_loaded_after_the_loop_is_exported_or_refused`.

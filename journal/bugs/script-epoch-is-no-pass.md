@@ -6,6 +6,6 @@
 
 **Cause.** Each batch was drawn by itself from any place in any epoch, which is sampling with replacement.
 
-**Fix.** In a new run [the ledger deals the script's batches](../loop-test.md#dealing-the-rows), each of them once. A stored run draws as it began.
+**Fix.** In a new run [the ledger deals the script's batches](../loop-test.md#dealing-the-rows), each of them once. A stored run draws as it began, because its gradients must keep their bytes. No fix can reach it, so there is no expected failure.
 
 **Tests.** `tests/tasks/test_script_rows.py`.

@@ -21,6 +21,6 @@ Up to six miss steps, shrink their batches and then rest. With eight, no step ca
 Smaller batches would make more steps, and not more gradients.
 
 **Open.** Format 7 has no such rule, but the run is as slow. In one simulated run, ten peers took 0.23 s a step, and 25 s once eight of them needed 20 s for a gradient. All crews keep one pace, and slow members are left out only while the quick ones can make crews without them. A ring must admit 2f + 1 members, which is three here, so a slow one is always in it.
-A ring of the two quick members alone would be safe. But attackers could then take half of its places by claiming speed, sign true updates and withhold their slices, which earns no miss. Each step would cost two failed exchanges. So we kept the rule. There is no expected failure.
+A ring of the two quick members alone would be safe. But attackers could then take half of its places by claiming speed, sign true updates and withhold their slices, which earns no miss. Each step would cost two failed exchanges. So we kept the rule. `test_eight_slow_members_of_ten_do_not_set_the_pace` is a strict expected failure.
 
 **Test.** `test_six_slow_members_of_ten_do_not_stop_the_steps_and_three_do_not_set_the_pace` in `tests/faults/test_absences.py` holds what does work.

@@ -42,7 +42,7 @@ An earlier trial had the trainer step aside instead. It worked as well, but gave
 
 **In format 6 this remained.** Attackers may still fail twice as often as honest members do. Each also has three gradients and a step's worth to spare, which in a swarm of 1,000 lasts its leaders some 3,000 steps. By our sum those gain 0.004 meanwhile at 4 bits. Built-in local rounds still have 2 or 4.
 Each trainer can also withhold twice under each of f leaders before it is charged, anew whenever the counts halve. In a large swarm those 2f² choices do not run out, so they are the 15% of its turns that such leaders lead.
-`test_a_gradient_that_is_left_out_comes_back_with_its_rounding_error` is a strict expected failure.
+`test_a_gradient_that_is_left_out_comes_back_with_its_rounding_error` was a strict expected failure, and went with that format.
 
 **Measured in format 6.** In 500 steps a leader left out 58 gradients before the fix and 6 after it, and a trainer with a shrunk batch 160 and 13. Those tests went with that format.
 

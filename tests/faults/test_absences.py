@@ -129,6 +129,18 @@ def test_six_slow_members_of_ten_do_not_stop_the_steps_and_three_do_not_set_the_
     swarm.advance(10)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a ring must admit 2f + 1 members")
+def test_eight_slow_members_of_ten_do_not_set_the_pace():
+    """The two quick members alone would compute two batches a second."""
+    swarm = WatchedSwarm(10, gradient=0.5)
+    swarm.advance(3)
+    for host in swarm.hosts[2:]:
+        host.profile.gradient_seconds = 20
+    swarm.advance(15, seconds=2000)
+    counted, seconds = swarm.view.state.training.counted, swarm.advance(10, seconds=2000)
+    assert (swarm.view.state.training.counted - counted) / seconds > 1
+
+
 def assert_is_soon_passed_over(swarm, normal, slack=JOB_DEADLINE_SECONDS):
     """A leader that hangs gives no sign, so only a timeout can replace it. Its crew misses one deadline."""
     swarm.pause(swarm.hosts[swarm.view.leader(0)])

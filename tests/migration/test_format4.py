@@ -49,6 +49,13 @@ def test_the_state_is_the_one_that_the_release_cached(released):
     assert list(state.layout.seats) == cached["layout"]["seats"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rules of earlier formats are gone")
+def test_verify_recomputes_the_evidence_for_a_ban(released, capsys):
+    if main(["verify", str(first_peer(released, "synthetic").path)]):
+        pytest.fail("the folder is sound")
+    assert re.search(r"Peer 6 was banned in block \d+: recomputed", capsys.readouterr().out)
+
+
 def test_the_optimizer_the_members_and_the_bans_are_kept(released):
     home = first_peer(released, "synthetic")
     with closing(open_old(home, home)) as old:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from .attacks import ATTACKS, Everything, Lie
+from .attacks import ATTACKS, Everything, LastMoment, Lie
 from .swarm import Swarm
 
 each_attack = pytest.mark.parametrize("attack", ATTACKS, ids=lambda attack: attack.__name__)
@@ -21,6 +21,12 @@ def test_an_attacked_swarm_keeps_half_of_its_calm_rate(members, attack):
     swarm = Swarm(members, attack())
     assert rate(swarm, 30) >= rate(Swarm(members), 30) / 2
     assert swarm.most_failed <= 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="signing at the last moment earns no miss")
+def test_attackers_who_sign_at_the_last_moment_slow_the_swarm_only_at_first():
+    attacked = Swarm(20, LastMoment()).run(steps=30, seconds=6000)
+    assert rate(attacked, 30) >= 0.9 * rate(Swarm(20), 30)
 
 
 @each_attack

@@ -73,6 +73,18 @@ def test_one_lost_batch_holds_up_nothing_but_the_end():
     assert (len(swarm.counted), swarm.training.ending, left_out(swarm)) == (199, None, [])
 
 
+FULL_LIST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full list stops all dealing")
+
+
+@pytest.mark.parametrize("room", [pytest.param(8, marks=FULL_LIST), 16])
+def test_many_lost_batches_hold_up_no_other(room, monkeypatch):
+    """Ten batches are lost. The true room of 65,536 would take too long to fill."""
+    monkeypatch.setattr(queue, "MOST_POSTPONED", room)
+    swarm = Troubled(2, workload=Workload(4, 4, total_batches=200))
+    swarm.missing = range(5, 100, 10)
+    assert len(swarm.run(steps=1000, seconds=1000).counted) == 190
+
+
 def test_a_run_whose_task_always_fails_records_its_end():
     swarm = Troubled(7).run(steps=2, seconds=100)
     swarm.failing = range(10**6)

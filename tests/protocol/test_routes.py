@@ -77,6 +77,12 @@ def test_links_grow_with_the_square_root_of_a_swarm(peers, percent, hidden_facto
     assert max(len(found.links(peer)) for peer in range(0, dialable, 7)) < relay_factor * peers**0.5
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a relay's links grow with the swarm")
+def test_no_relay_among_ten_thousand_members_needs_over_a_thousand_links():
+    found = routes(10_000, 2000)
+    assert max(len(found.links(peer)) for peer in range(0, 2000, 7)) <= 1000
+
+
 def test_few_links_change_when_some_members_go():
     before, after = routes(1800, 500), routes(1800, 500, gone=(gone := range(0, 1800, 50)))
     stayers = set(range(1800)).difference(gone)

@@ -178,3 +178,12 @@ def test_a_database_that_writes_when_it_is_read_is_refused_with_advice_that_work
 def test_a_script_may_count_on_its_batch_size(founder, spec_of):
     line = "loader = DataLoader(torch.ones(32, 4), 16); loss = lambda x: model(x).view(16).sum()"
     assert founded(founder, spec_of(line)).task.arithmetic == "exact"
+
+
+@pytest.mark.xfail(strict=True, raises=UserError, reason="SQLite's own writes look like damage")
+def test_a_script_may_read_a_database_in_wal_mode(founder, spec_of, tmp_path):
+    with closing(sqlite3.connect(path := tmp_path / "d.db")) as database:
+        database.executescript("pragma journal_mode=wal; create table t(a); insert into t values(2)")
+    line = "db = __import__('sqlite3').connect(setup.folder / 'd.db'); "
+    line += "loss = lambda x: model(x).sum() * db.execute('select a from t').fetchone()[0]"
+    assert founded(founder, spec_of(line, path))

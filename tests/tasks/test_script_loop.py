@@ -1,12 +1,14 @@
 """`init` holds a script's task against the script's own loop, and refuses one that would train otherwise."""
 
 import sys
+from contextlib import suppress
 
 import pytest
 
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.setup.founding import Charter, found
+from swarmgrad.numeric.rates import learning_rate
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks.registry import default_optimizer, script_steps
 
@@ -441,3 +443,42 @@ def test_a_loop_whose_optimizer_skips_an_idle_head_is_refused_with_advice_that_w
 )
 def test_an_idle_head_that_a_run_would_not_move_is_accepted(init, parts):
     assert MATCHES.format(60, 10) in init(**parts)[1]
+
+
+def unseen(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@unseen("the test against the loop ends before step 150")
+def test_a_rate_that_the_loop_cuts_every_150_steps_is_followed_or_refused(init):
+    with suppress(UserError):
+        run, _ = init(
+            build="loader = DataLoader(ROWS, 5, shuffle=True)",
+            start="steps = 0",
+            after_step=f"if (steps := steps + 1) % 150 == 0: {RATE} /= 10",
+        )
+        rates = [learning_rate(run.optimizer, step) for step in (149, 150)]
+        assert rates == pytest.approx([0.01, 0.001])
+
+
+@unseen("the code after the loop never runs")
+def test_an_average_that_is_loaded_after_the_loop_is_exported_or_refused(init):
+    with suppress(UserError):
+        run, _ = init(
+            start="mean = swa_utils.AveragedModel(model, multi_avg_fn=swa_utils.get_ema_multi_avg_fn(0.99))",
+            after_step="mean.update_parameters(model)",
+            end="model.load_state_dict(mean.module.state_dict())",
+        )
+        assert run.optimizer.average_decay == pytest.approx(0.99)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the tested steps all reach the head")
+def test_a_head_that_falls_idle_after_150_steps_is_refused(init):
+    """A run cannot skip an idle head as PyTorch does, so only a refusal is right."""
+    is_late = "model.count.add_(model.training) > 150"
+    with pytest.raises(UserError, match="set_to_none=False"):
+        init(
+            model=HEADS["model"] + "; model.register_buffer('count', torch.zeros(()))",
+            build="loader = DataLoader(ROWS, 5, shuffle=True)",
+            loss=f"F.cross_entropy(model(x) if {is_late} else model[3].heads[0](model(x)), y)",
+        )
