@@ -1,7 +1,7 @@
 # A newcomer's hour
 
 Can somebody get from their own data to a model that loads, with the README, [Organizing](../docs/organizing.md) and the pages
-that it links? The tester wrote every run file from those pages and opened no source to get past a problem. The test was not
+that it links? The tester was a model. It wrote every run file from those pages and opened no source to get past a problem. The test was not
 blind, though, since the tester had just profiled `init` and `export`.
 
 Each run had two real peers with one thread each, on one machine. The second came by an invitation and had no address.

@@ -289,7 +289,7 @@ No limit, workload or seed of a trial changed. A second reader found each as str
 | `faults/test_fair_trials.py`: a machine that is resumed twice | Restarts its victim once that has sent any tile, which may now be the last block's header for an auditor. Counts the versions of all that it sends | Waits for a tile of the present height, and counts only tiles that the victim has signed. The seed, the times and the assertions are the same |
 | The promise checker's `only-published` | No gradient on other parameters | The same, but in a task that is not exact a peer may compute a batch elsewhere once it has computed it on published parameters |
 
-## Second reading of the reviewers' own changes
+## Second reading of the changes that the first reading made
 
 None of these was checked against a broken build.
 

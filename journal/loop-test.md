@@ -39,7 +39,7 @@ sparse embeddings, experts, `torch.compile`, TensorBoard and a `DistributedSampl
 optimizer's state. It shows where the number turns round. The comparison now uses the loop's own momentum whenever the
 recorded one is within its tolerance. After that all 20 were founded, so that second result is no longer an untuned one.
 
-A later check for [weights that the optimizer skips](bugs/momentum-moves-idle-weights.md) rightly refused the script `experts`. It now calls `zero_grad(set_to_none=False)`, and is founded again.
+A later check for [weights that the optimizer skips](bugs/momentum-moves-idle-weights.md) rightly refused the script `experts`. It now calls `zero_grad(set_to_none=False)`, and is founded again. So are the other nineteen, unchanged.
 
 Sixteen are exact, and the other four are not for reasons that have nothing to do with this test. The test reached every epoch, except where the
 loop stopped early by itself, in epoch 68 of 200. A whole `init` took 25 to 120 s on a machine with more work than cores.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The first release's manual had 27,000 words, and a reviewer found it too long and too compressed. Rewriting it page by page, while local rounds, exact gradients,
+The first release's manual had 27,000 words, and a model's review found it too long and too compressed. Rewriting it page by page, while local rounds, exact gradients,
 streaming and successors were added, left 24,900. Every sentence was true, so nothing looked as if it could go.
 
 ## What worked

@@ -33,7 +33,7 @@ Allies who lead a whole closing by chance can give everybody a miss. It is then 
 
 ## Six bits
 
-Issue 66 allows them if the loss stays within 0.5%, and steering under 0.001 of a batch's deviation in a step.
+They are acceptable if the loss stays within 0.5%, and steering under 0.001 of a batch's deviation in a step.
 
 **The loss** is shown for small models of `text` under AdamW. With width 128 the mean was 0.13% ± 0.25%, and one of four seeds was over the limit. `hf` was not measured, so it now keeps 8 bits.
 

@@ -1,6 +1,6 @@
 # A hidden file was read through a link, and listed as left out
 
-**Found by** a tester of the fixes for data folders.
+**Found by** an independent test of the fixes for data folders.
 
 **How it showed.** A data folder held `.notes` and a link to it. `init` said that it had left `.notes` out as hidden, but trained on it and sent it to every member.
 
