@@ -197,10 +197,11 @@ def test_a_leave_voids_a_request_whose_log_is_lost(tmp_path, restarted):
     assert swarm.view.has_left(7)
 
 
-def test_a_voter_that_denies_having_the_last_step_keeps_no_leaver_while_steps_go_on():
-    """The leaver is linked to less than a quorum, and somebody keeps asking it for blobs."""
-    swarm = WatchedSwarm(10, hidden=[2, 3, 4, 5, 7, 8, 9], gradient=0.5)
-    leaver, liar = swarm.hosts[9], swarm.hosts[LIAR].peer.follower
+@pytest.mark.parametrize("peers", [10, 7])
+def test_a_voter_that_denies_having_the_last_step_keeps_no_leaver_while_steps_go_on(peers):
+    """The leaver is linked to less than a quorum, and somebody keeps asking it. Of 7 it keeps its seat."""
+    swarm = WatchedSwarm(peers, hidden=set(range(peers)) - {0, 1, LIAR}, gradient=0.5)
+    leaver, liar = swarm.hosts[5], swarm.hosts[LIAR].peer.follower
     swarm.advance(3, swarm.hosts)
     status = liar.sync._status
     liar.sync._status = lambda: structs.replace(status(), held_step=0)

@@ -222,13 +222,10 @@ class Leaving:
         return Wait.LAST_STEP
 
     def _has_been_passed(self, step: int) -> bool:
-        """Whether the present voters have stored a later step without me. A quorum then has this one too."""
+        """Whether a quorum has stored a later step. Its honest signers have this one too, and one stays."""
         view, state = self._ctx.view, self._ctx.view.state
-        return (
-            view.step > step
-            and state.training.stepped_at > state.seated_at
-            and self._ctx.me not in view.voters
-        )
+        stayers = view.quorum - len(view.voters & (view.membership.away | {self._ctx.me}))
+        return view.step > step and state.training.stepped_at > state.seated_at and stayers > view.hostile
 
     def _hands_over_data(self) -> bool:
         """Not before a break, which an owner's limits call for. A volunteer need not if a source stays."""
