@@ -11,3 +11,4 @@
 Our first fix asked that the leaver has no seat. It passed its test, but the real load hung as before. Those leavers had kept their seats, because the swarm was at its fewest voters.
 
 **Test.** `test_a_voter_that_denies_having_the_last_step_keeps_no_leaver_while_steps_go_on` fails without the fix.
+With it, `load.py --counted --peers 10 --way rounds --attacks false-history --occasions night` had no hang in five nights. The first fix had two in two nights.
