@@ -89,13 +89,13 @@ Each member has a gaming GPU with a guessed 20 trillion operations a second. Nob
 | Machines | Rounds in a step | Tokens a second | Days to one machine's loss at 26B tokens | Times sooner | With single steps |
 |---|---|---|---|---|---|
 | One GPU, in plain PyTorch | | 3,400 | 88 | 1 | 1 |
-| 7 members on 20 Mbit/s | 3 | 5,000 | 65 to 70 | 1.3 to 1.4 | 0.4 |
-| 16 members on 20 Mbit/s | 5 | 7,900 | 43 to 50 | 1.8 to 2.0 | 0.5 |
-| 100 members on 20 Mbit/s | 12 | 18,500 | 23 to 30 | 2.9 to 3.9 | 0.6 |
-| 1,800 members on 20 Mbit/s | 72 | 117,800 | 9 to 17 | 5.3 to 9.9 | 1.0 |
-| 1,800 members on 100 Mbit/s | 128 | 246,700 | 7 to 13 | 6.6 to 13.3 | 3.7 |
+| 7 members on 20 Mbit/s | 3 | 4,200 | 77 to 83 | 1.1 | 0.4 |
+| 16 members on 20 Mbit/s | 5 | 6,600 | 52 to 60 | 1.5 to 1.7 | 0.5 |
+| 100 members on 20 Mbit/s | 12 | 15,000 | 28 to 37 | 2.4 to 3.2 | 0.6 |
+| 1,800 members on 20 Mbit/s | 128 | 164,400 | 10 to 20 | 4.4 to 8.8 | 1.0 |
+| 1,800 members on 100 Mbit/s | 128 | 234,000 | 7 to 14 | 6.3 to 12.6 | 3.7 |
 
-Many crews learn less from each token than one machine does. Each range runs between the penalty that our small models show and the one published for large models. **1,800 members are worth 5 to 13 machines, where the aim is 25.**
+Many crews learn less from each token than one machine does. Each range runs between the penalty that our small models show and the one published for large models. **1,800 members are worth 4 to 13 machines, where the aim is 25.** These figures are for 8 bits. At 4 bits, 16 members were worth 1.8 to 2.0, and 1,800 on 20 Mbit/s were worth 5.3 to 9.9.
 
 ```sh
 python journal/projection.py

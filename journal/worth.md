@@ -5,7 +5,40 @@ Everything below is one seed. The machine was busy, so times are the processor's
 
 ## The races with crews
 
-This section is current, and those below it describe format 6. [Results](../docs/results.md#sooner-than-one-core) has the races, from a02ceaec. They ran side by side on an AMD EPYC without VNNI, so up to 27 of its 32 processors were busy.
+This section is current, and those below it describe format 6. [Results](../docs/results.md#sooner-than-one-core) has the latest races, from dfd009a2 and at 8 bits. They ran on an otherwise idle AMD EPYC with 32 processors, which lacks VNNI and bfloat16.
+`attacked` ran alone. `calm` ran beside a LoRA race of 120 steps, which was stopped unfinished at a time limit. The two seeds of `friends` and the two of `lora` all ran side by side. We wanted three seeds of each, and had time for these six runs.
+The Llama ran 700 gradients in place of the benchmark's 1,000, as 25 steps of 28. LoRA ran 60 steps of four batches.
+
+| Race and seed | Loss | Seconds: foretold, real | Worth: foretold, real | Error of the worth | A gradient alone, s | A peer's processor for each gradient, s |
+|---|--:|---|---|--:|--:|--:|
+| `calm` 0 | 2.871 | 463, 504 | 1.38, 1.49 | -7% | 0.47 | 0.58 |
+| `attacked` 0 | 2.861 | 466, 621 | 1.37, 1.19 | +15% | 0.47 | 0.64 |
+| `friends` 0 | 2.932 | 472, 506 | 1.17, 1.32 | -11% | 0.48 | 0.61 |
+| `friends` 1 | 2.952 | 460, 512 | 1.17, 1.26 | -7% | 0.46 | 0.60 |
+| `lora` 0 | 2.552 | 189, 333 | 0.98, 0.63 | **+56%** | 2.1 | 3.4 |
+| `lora` 1 | 2.561 | 179, 332 | 0.99, 0.60 | **+65%** | 2.0 | 3.4 |
+
+The forecast was fixed before these races. It is within 25% for the Llama, although it knows nothing of attackers, and its time for `attacked` is 25% short. **It still misses LoRA.** For LoRA it did say that one machine would be quicker.
+In `attacked`, 28 members form only five crews, as 16 do, and 4.76 rounds counted in a step. So the attack and the busier machine cost a fifth against `calm`.
+
+Two more runs took place on an overloaded EPYC with VNNI and bfloat16, so they are rough. `friends` with 1,000 gradients reached 1.28 for a foretold 1.51, and `lora` 0.88 for 1.18. We had expected VNNI to bring `calm` to about 2.5. But this processor's bfloat16 speeds the rival up as much, and `friends` gained nothing.
+
+### Why LoRA loses
+
+We first blamed the size of the step. Eight batches in each of 60 steps taught as much as 215 batches on one core, and four taught about 160. That is 1.8 and 2.7 batches for each that a crew computes. So `init` now gives an adapter on CPUs one batch for each crew.
+**That gained nothing in the race,** which gave 0.60 before and 0.60 to 0.63 after. We had expected 0.9. The step fell only from 7.5 s to 5.6 s, and not to half. The rule stays, because it is no worse and uses less data for what it teaches.
+
+The model of learning is not at fault, since it gives 244 and 142 for those two runs. The time is. A step took 5.6 s, where the rival takes 1.3 s for a batch.
+
+- An exact gradient takes 2.0 s alone. Its 82M weights are frozen, but they are still multiplied exactly. Quick products saved only a tenth on the processor with VNNI.
+- Among 24 busy peers on one machine, a peer's processor took 3.4 s for each step. The forecast allows a factor of 1.2, which fits the Llama. We suspect that the larger model is bound by the shared memory. Volunteers on their own machines would not pay that.
+- A step waits for its slowest crew. In the run with VNNI, the one peer that measures the held-out loss missed 16 steps for it. Seven members form only three crews, so one crew took two batches, and those steps took 2.3 s in place of 1.4 s. We did not keep the events of the races above, so we do not know how much of their 5.6 s this explains.
+
+The forecast now counts the first held-out loss. We did not fit a larger slowdown for LoRA, since no race on separate machines could check it.
+
+### The first races with crews
+
+These came from a02ceaec, at 4 bits and with 1,000 gradients. They ran side by side on the same kind of processor, so up to 27 of its 32 were busy.
 
 | Factor | `calm` | `friends` | `lora` | Format 6's calm race | Aim |
 |---|---|---|---|---|---|
@@ -14,9 +47,8 @@ This section is current, and those below it describe format 6. [Results](../docs
 | The share of a step that is computing | 0.88 | 0.83 | 0.80 | 0.88 | 0.92 |
 | Times sooner | **1.48** | **1.30** | **0.60** | 1.34 | 2 to 2.5 |
 
-- **The speed of a local step stands in the way.** Alone it took 0.47 s, and among busy peers about 0.6 s, against the rival's 0.39 s. The rival runs Muon once for four batches. On a busy Xeon with VNNI we timed 0.25 s against 0.30 s. At that ratio `calm` would reach about 2.5, but no race has run on such a processor.
-- **LoRA loses twice.** Its eight batches are too large a step for so short a run, and its fine products take 1.9 s alone and 3 s among busy peers. With four batches in a step, an earlier race taught 3.0 batches for each of a crew's. Quick products then reached 2.549 in a replay, against that race's 2.546. `lora-quick` has both changes, and has not been raced. We did not make them defaults, since the first halves the data that a file's `steps` read, and the second was tried on one model.
-- **`attacked` was not run,** for lack of time on an idle machine.
+- **The speed of a local step stands in the way.** Alone it took 0.47 s, and among busy peers about 0.6 s, against the rival's 0.39 s. The rival runs Muon once for four batches. On a busy Xeon with VNNI and without quick bfloat16 we timed 0.25 s against 0.30 s. At that ratio `calm` would reach about 2.5, but no race has run on such a processor.
+- **LoRA loses twice.** Its eight batches are too large a step for so short a run, and its fine products take 1.9 s alone and 3 s among busy peers. With four batches in a step, an earlier race taught 3.0 batches for each of a crew's. Quick products then reached 2.549 in a replay, against that race's 2.546. Quick products were tried on this one model only, so they are not the default.
 - The held-out text has changed since format 6, so the rival ran its best recipe again at three lengths. Its wider search was not repeated.
 
 | Change to `init` | What it gains by itself |

@@ -1,11 +1,19 @@
 """A short version of benchmarks/steering.py. Shifts are in standard deviations of one batch's gradient."""
 
+from math import inf
+
+import numpy as np
 import pytest
 
 from swarmgrad.lab import invariants
 from swarmgrad.lab.steering import Tactic, measure
+from swarmgrad.node.setup import workload
+from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.specs import Precision
+from swarmgrad.protocol.quorums import most_hostile
 from swarmgrad.protocol.rules import queue
+from swarmgrad.protocol.rules.workers import FORGIVING_STEPS
+from swarmgrad.protocol.types.run import Rules
 
 PEERS = 8
 ONE_STEP = PEERS**-0.5
@@ -42,3 +50,27 @@ def test_without_the_bench_coarse_rounding_errors_can_be_chosen():
     coarse = Precision(input_bits=4, slice_bits=4)
     found = measure(PEERS, 120, Tactic("rounding", unbenched=True), coarse)
     assert found.shifts["sum"].each_step > 0.003
+
+
+def gain_of_the_best_veto(rounds: int, seed: int) -> float:
+    """Of the rounding errors in one step, whose updates are normal noise with a deviation of 1."""
+    draws, codec = np.random.default_rng(seed), Codec(4096, 1, Precision())
+    updates, direction = draws.standard_normal((rounds, 4096), np.float32), draws.standard_normal(4096)
+    inputs = [codec.encode(update, draws.bytes(8))[0] for update in updates]
+
+    def error_without(vetoed: int | None) -> float:
+        kept = [number for number in range(rounds) if number != vetoed]
+        packed = codec.slice(0, [inputs[n] for n in kept], [1] * len(kept), inf, draws.bytes(8), rounds)
+        error = codec.aggregate([packed], inf) - updates[kept].sum(axis=0) / rounds
+        return float(error @ direction / np.linalg.norm(direction))
+
+    return max(map(error_without, range(rounds))) - error_without(None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/trainers-rounding-is-a-choice.md")
+def test_choices_of_rounding_in_the_rounds_of_a_large_swarm_stay_within_the_bound():
+    """A simulation of so many would take hours, so this takes the vetoes that the bench allows as given."""
+    peers = 1000
+    rounds = workload.of_rounds(Rules(), peers).step_batches
+    vetoes_in_a_step = min(1, most_hostile(peers) / FORGIVING_STEPS)
+    assert vetoes_in_a_step * np.mean([gain_of_the_best_veto(rounds, seed) for seed in range(8)]) < 0.001
