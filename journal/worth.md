@@ -30,7 +30,7 @@ We first blamed the size of the step. Eight batches in each of 60 steps taught a
 
 The model of learning is not at fault, since it gives 244 and 142 for those two runs. The time is. A step took 5.6 s, where the rival takes 1.3 s for a batch.
 
-- An exact gradient takes 2.0 s alone. Its 82M weights are frozen, but they are still multiplied exactly. Quick products saved only a tenth on the processor with VNNI.
+- An exact gradient takes 2.0 s alone. Its 82M weights are frozen, but they are still multiplied exactly. Quick products saved only a tenth to a quarter on the processor with VNNI.
 - Among 24 busy peers on one machine, a peer's processor took 3.4 s for each step. The forecast allows a factor of 1.2, which fits the Llama. We suspect that the larger model is bound by the shared memory. Volunteers on their own machines would not pay that.
 - A step waits for its slowest crew. In the run with VNNI, the one peer that measures the held-out loss missed 16 steps for it. Seven members form only three crews, so one crew took two batches, and those steps took 2.3 s in place of 1.4 s. We did not keep the events of the races above, so we do not know how much of their 5.6 s this explains.
 
