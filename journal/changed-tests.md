@@ -892,7 +892,7 @@ The sleep in `test_large_rounds.py` was later taken out again, which restores th
 
 ### A pause during which a peer rebuilds its model
 
-The checker's `pause-says-why` failed once in a load. In a true pause at step 413, a peer rebuilt its model and so applied steps 409 to 413 again. The checker took that for training during a pause. It now counts only steps above the one at which the peer paused. `tests/promises/test_pauses.py` shows that three new steps still fail it. The reader who found the cause is not the one who made the change.
+The checker's `pause-says-why` failed once in a load. In a true pause at step 413, a peer rebuilt its model and so applied steps 409 to 413 again. The checker took that for training during a pause. It now counts only steps above the one at which the peer paused. `tests/promises/test_pauses.py` shows that three new steps still fail it. A second reader, who had found the cause, judged the change as strict.
 
 ### Eight bits in rounds
 
@@ -905,4 +905,4 @@ The default of rounds went from 2 or 4 bits to 8, and four tests follow it. Thei
 | `test_amend_files.py`, a group's own rate at two bits | Its run file now asks for the 2 bits. The refusal that it demands is unchanged |
 | `test_forecast.py`, what `init` chose | A step uploads 6 MB and the run takes 11 minutes, where they were 2 MB and 5 minutes |
 
-Tests of rounds that name no precision now run at 8 bits. The simulator's default is still 4 bits.
+Tests of rounds that name no precision now run at 8 bits. The simulator's default is still 4 bits. A second reader read all four. They follow the new default and are as strict.

@@ -749,3 +749,83 @@ Of the scripts that reproduce earlier bugs with documented commands, 167 ran on 
 Most of the 39 need a pair to go on with one member, or an option or a field that is gone. Not all were examined, and U5, R2, R6 and V15 may hide a fault.
 Seven reported a fault. O4, R8 and Y10 show known issues. R5 and R7 meet refusals that the manual describes. D4 assumes the old order of the data, and N8 counted two threads that together took 0.7 processors.
 Cases that import the package's inner modules were not run, nor were those on sign-ups.
+
+## Release 0.5.0
+
+A model that wrote none of the product's code ran this check on one shared machine of 32 cores, whose load was mostly between 50 and 130.
+The whole check is now one command, so anybody can repeat it. Its parts ran once each, and took 17 minutes side by side.
+
+```sh
+python tests/promises/everything.py DIR --seed 12
+```
+
+**On the final source, 5fa042ae, every verdict was kept.** The release still misses two of its aims, and one was not seen. [The audit](#the-aims-of-format-7) below lists them.
+
+| Part | Peers, seed | Steps | Faults | Attackers banned | Longest step |
+|---|---|--:|--:|---|--:|
+| A counted load of single steps | 14, 1200 | 567 | 78 | 3 of 5 | 85 s |
+| A counted load of rounds | 10, 1201 | 436 | 72 | 2 of 3 | 106 s |
+| Single steps founded with 8c65cc67, then migrated | 8, 1202 | 197 in all | 49 | 1 of 2 | 65 s |
+| Random faults, single steps | 2, 1203 | 85 | 14 | none attack | 13 s |
+| Random faults, rounds | 3, 1204 | 85 | 14 | none attack | 11 s |
+| Random faults, single steps | 7, 1205 | 85 | 14 | 0 of 1 | 2 s |
+| Random faults, rounds | 20, 1206 | 85 | 14 | 0 of 3 | 7 s |
+| Random faults, single steps | 100, 1207 | 50 | 7 | 15 of 15 | 16 s |
+
+The two counted loads met every occasion once, including pruning, snapshots, an amendment, an upgrade and a blackout. Their last weights showed each batch once in each epoch.
+The migration was killed twelve times, with a power cut after each. A random fault strikes one peer, a third of them or all.
+
+The 26 tests of `test_promises.py` passed too. Three of them let enormous updates, slices and rounds get past the crews, and no slice passed its radius. Only the archived trials, of 7 to 40 peers, judge promise 3. The broken builds were not part of this check.
+
+The longest steps of the loads came when every machine became 50 times slower. Deadlines grow only with each failed try, so several tries failed first. That costs time, and the peers said why they paused.
+
+### What failed before the final source
+
+| Code | Run | Failure | Outcome |
+|---|---|---|---|
+| 66bb2bc4 | Both counted loads, seeds 1000 and 1001 | `progress`: five newcomers [logged an internal error](bugs/newcomer-links-to-unknown-members.md) | Fixed |
+| 2988862b | The load of rounds, seed 1101 | `progress`: five times, [one liar kept a stopping peer waiting](bugs/liar-keeps-a-leaver.md) for over 150 s | Fixed at the second attempt |
+| ed2a91c3 and later | 100 peers under `unpunishable` | A try failed, and its step took 46 s | Fixed by 1b886c14 |
+| 475fdba8 | A load that the fixes' author ran | `pause-says-why` | [The checker was wrong](changed-tests.md#a-pause-during-which-a-peer-rebuilds-its-model) |
+| A draft of the checker | The first migration | `export` | The checker lacked the hash of the earlier run's last step. The same record passes with it |
+
+The final check has other seeds than these runs. The first loads had banned nobody, because their attackers leave no evidence and so were never replaced. Giving the loads provable liars brought in `false-history`, and with it the hang.
+
+### The aims of format 7
+
+| Aim | Result | What was seen |
+|---|---|---|
+| Every command runs the new step | Seen | `local`, `init`, `invite` and `join` ran it throughout this check. The README's own commands were not repeated here |
+| Folders of all five releases verify, export the same weights, migrate and train on | Seen, before the last fixes | Each release wrote a fresh `synthetic` run with a banned liar, and a `text` run. All ten exported the same bytes before and after their migration, and trained from step 20 to 40 |
+| The simulator keeps the promises up to 1,800 members, under every attack | **Not seen at 1,800** | All 49 attacks passed for 8 steps among 100 members at 8 bits on the final source, and among 200 at 4 bits before. These runs use sizes alone. Three runs of 1,800 were stopped unfinished, after 40 to 80 processor minutes and with no promise broken by then. How many steps they had taken is not known |
+| The Spin models cover the seats and `Stored` | Seen | Both searches pass, and each of their 11 mutants is caught |
+| Lies leave no trigger, and steering stays under 0.001 | **Missed in large runs of rounds** | Not measured again. [The results](../docs/results.md#steering) give 0.0010 to 0.0011 for rounds among 100 |
+| With 2% turnover a minute and 15% attackers, 100 peers keep 70% of their steps, and no gap is over five calm steps | **Missed** | See the next table |
+| A quarter that vanishes costs no gap over 30 s | Seen, before the last fixes | The longest gap was 18 s |
+| `protocol/` has under 17,000 lines, and its consensus and training do not import each other | Seen | It has 16,988. One such import was found and removed, and the linter now forbids it |
+| The whole CI takes under 25 minutes | Not timed here | |
+| An outside count from the exported weights finds each batch once | Seen | In both counted loads at 8 bits, and in `tests/counting` |
+| Each known bug that loses data or gives a wrong answer has a test or a reason | Seen, before the last fixes | All 32 have one. Their tests and those of the two Spin models and the script's rows gave 257 passes and 5 strict expected failures. They were not run on the old code. Five of the bugs remain as limits, and four more remain in part |
+
+These runs had 100 real peers with 1M floats, on uplinks of 2 to 10 Mbit/s. That loads the links as 10M floats load home links. Each swarm first took 22 calm steps.
+Then the attack began, and for five minutes one member froze or left every 30 s and returned 135 s later. Each row is one run on the busy machine, so the shares are rough.
+
+| Attack | Code | Calm step | Share of the calm steps | Longest gap |
+|---|---|--:|--:|--:|
+| `mixed`, in which half of the attackers get convicted | before the last fixes | 5.9 s | 70% | 2.4 calm steps |
+| `unpunishable` | before the last fixes | 5.7 s | **32%** | **8.1** |
+| `unpunishable` | 5fa042ae | 6.4 s | **45%** | 3.9 |
+| None. A quarter freeze at once, for the last 100 s | before the last fixes | 5.6 s | 56% | 3.1 |
+
+So attackers who leave no evidence [still halve the swarm's speed](bugs/attackers-slow-the-swarm.md).
+
+### The cases of earlier bugs
+
+These scripts reproduce earlier bugs with documented commands. Some were edited for renamed events and new options.
+
+- **The 13 cases of the last release's bugs pass on the final source.** One of them ran on Python 3.13.
+- **U5, R2, R6 and V15 hid no fault.** Each had assumed something of format 6, such as a pair that goes on with one member. All four pass once adapted. In U5, 14 changes of seats among 28 peers made no step begin again.
+- Another 195 ran, 70 of them on the final source. Of those 195, 128 passed and 59 never reached their question. Most of the 59 need a lone voter, need an option that is gone, or ran out of time on the busy machine. They were not all examined, and may hide a fault.
+- The other eight reported a fault. F6, V12 and V13 pass once they allow for two blocks in a step and follow the printed advice. R5 and R7 meet refusals that the manual describes. J6 misreads a reworded message, and D4 assumes the old order of the data. O4 shows [a known limit](bugs/quick-turnover-loses-the-quorum.md).
+
+Cases that import the package's inner modules were not run.
