@@ -89,4 +89,5 @@ This is `processor.py --peers 128 --floats 10000000 --steps 8`, in the same turn
 |---|---|---|
 | `uneven` | All crews have one pace, and a random crew nearly always holds a slow member. Most steps were also under attack | [Heavy tails](home-waits.md#heavy-tails) |
 | `collective`, 1,800 peers | Crews of about 30 compute 33 batches each, and a step needs two blocks of 2 s | [What stands in the way of 12 s](where-the-time-goes.md#what-stands-in-the-way-of-12-s) |
-| `far` and `far-attacked` | Each batch is computed by a whole crew, and crews grow when misses are common | [1,000 peers](where-the-time-goes.md#1000-peers-with-slow-batches) |
+| `collective`, while members come and go | A ring takes no new members, so its crews thin out and fail until the next ring | [What stands in the way of 70](where-the-time-goes.md#what-stands-in-the-way-of-70) |
+| `far` and `far-attacked` | Each batch is computed by a whole crew, and crews grow when misses are common | [1,000 peers](where-the-time-goes.md#1000-peers-beside-format-6) |

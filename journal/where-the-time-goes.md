@@ -15,11 +15,130 @@ Those runs left two more questions, both at the default of 8 bits.
 4. What do `far-attacked` and calm `far` make, and what does format 6 make in `far-attacked` beside them? Calm `far` has never run with crews. A swarm needs 64 machines of 4 cores.
 5. Do the 1,800 keep stepping for 150 steps while 2% come or go each minute, and then through a power cut, a lost site and an amendment? They need 80 machines of 8 cores.
 
-The machines' links are tunnels that use their own cores, and their processors can differ by a factor of two. Each figure is from one run. Format 6 was not run again beside them, so its figures are from other machines. **All runs on 640 cores but the last, and those of 1,000 peers, sent 6 bits for each value,** which was the default for a while. It is now 8 again.
+The machines' links are tunnels that use their own cores, and their processors can differ by a factor of two. Each figure is from one run. The next two sections answer questions 4 and 5, and have the current figures. The earlier runs follow them.
 
-## 1,800 peers
+## 1,800 peers for 150 steps
 
-**They keep stepping, at 100 batches a second under attack and 106 with turnover.** The aims were 120 with a median step of 12 s, and 70. This is the case `collective`, with 4M floats and emulated home links.
+**They kept stepping, and no check found a wrong result. But they made only 58 batches a second once sleepers came back, and the aim of 70 is missed.** We had expected about 100 from the short runs.
+
+This is `collective --dusk-seconds 120` on dfd009a2, at 8 bits, on 80 machines of 8 cores. Of the members, 270 attack from step 4, and 85% of the honest are behind NAT. From step 12 on, 2% of the honest go to sleep each minute, half of them without notice. Each comes back after 1,000 s. So in the end a third of the honest are asleep, and 2% come while 2% go.
+
+| Steps | Batches a second | Batches in a step | Median step, s | Longest, s |
+|---|--:|--:|--:|--:|
+| The limit, with all awake | 330 | 1,800 | 5.4 | |
+| 5 to 11, with attackers only | **99** | 1,800 | 16.8 | 26 |
+| 12 to 65, while a third go to sleep | **101** | 1,776 | 16.0 | 29 |
+| 66 to 114, while as many come as go | **58** | 1,558 | 27.6 | 48 |
+| 115 to 137, also with an amendment, a lost site and a power cut | **48** | 1,384 | 28.4 | 38 |
+| 138 to 150, in which the last go to sleep at step 140 | 54 | 1,652 | 30.4 | 38 |
+| All 139 steps with turnover | **68** | 1,623 | 25.4 | 48 |
+
+The aim of 120 with a median step of 12 s is missed too. The aim for gaps is met, since the longest step took under three calm steps and five were allowed.
+We had planned 150 steps of turnover and then the faults. The steps were slower than we had guessed, and the machines were ours for only an hour. So the faults came within the 139 steps, and we stopped the peers after step 150.
+
+| Seconds until an honest member... | Steps 5 to 11: half | 90% | Last | Steps 66 to 114: half | 90% | Last |
+|---|--:|--:|--:|--:|--:|--:|
+| Has applied the last step | 0.4 | 0.7 | 13.3 | 0.3 | 0.5 | 25.1 |
+| Has computed its update | 6.7 | 8.0 | 10.3 | 8.3 | 9.9 | 11.3 |
+| Hears the plan | 10.4 | 10.5 | 11.8 | 18.8 | 18.8 | 25.1 |
+| Has computed its slice | 10.5 | 11.0 | 14.0 | 18.8 | 19.4 | 23.7 |
+| Has all slices | 14.0 | 15.2 | 17.4 | 25.0 | 25.4 | 27.7 |
+| Hears that the step is committed | 17.1 | 17.2 | 18.3 | 27.8 | 27.9 | 28.4 |
+
+| | Steps 5 to 11 | 12 to 65 | 66 to 114 |
+|---|--:|--:|--:|
+| Share of a member's time in training | 47% | 42% | 27% |
+| Share that it waits for other crews and for the plan | 31% | 38% | 42% |
+| The median member's processor time for a step, s | 2.1 | 1.8 | 2.2 |
+| The busiest member's, s | 3.9 | 3.8 | 6.3 |
+| Blocks for a step | 3.3 | 4.2 | 8.0 |
+| Steps in which a crew failed | 0 of 7 | 4 of 54 | 28 of 49 |
+
+The busiest member needed at most 2.8 times the median's processor time, where the aim allows 3. In steps 66 to 114, uplinks were 11% busy and the machines were 58% idle. So the members wait, and neither links nor processors set the pace.
+
+**The last ones** to compute were the slow machines. The slowest 14% were 79% of the last tenth in steps 66 to 114. Members that cannot punch a link are 12% of all, and were 26% of the last tenth to have all slices. Thin uplinks made no difference.
+
+### What stands in the way of 70
+
+The ledger shows the cause. A ring takes no new members, so a member that wakes has no work until the next ring. A new ring is called for only when it promises 5/4 of the present rate, which happened every 6 to 13 steps once sleepers returned. Meanwhile each sleeper leaves a gap, and signers with more gaps between them must be more. So the crews lose their spare members. This is the life of one ring:
+
+| Step | Members that are ready | Members in crews | Crews | Spare members in the median crew | Crews that failed | Step, s |
+|---|--:|--:|--:|--:|--:|--:|
+| 81, with a new ring | 1,196 | 1,078 | 44 | 2 | 1 | 26 |
+| 84 | 1,193 | 1,040 | 43 | 1 | 6 | 29 |
+| 89 | 1,190 | 952 | 37 | 0 | 7 | 31 |
+| 93 | 1,184 | 888 | 32 | 0 | 8 | 30 |
+| 94, with the next ring | 1,183 | 1,065 | 44 | 3 | 0 | 18 |
+
+| Cause | What it costs | What could remove it |
+|---|---|---|
+| A crew without spare members fails if one of them vanishes | The step waits for its deadline. The plan comes 9 s after nine tenths have computed, where it took 2.5 s | Cut crews with spare members. The rule that does so is off here, because its crews would be too few for twice a step's batches |
+| Later rings need more signers | They needed 14 to 18 signers in a row where the early ones needed 13. The attackers are a larger share of a smaller ring, and a seed from a late or incomplete certificate raises the need | Take seeds more cheaply |
+| Members that wake wait for the next ring | The share of ready members without a crew grows from a tenth to a quarter | Count failed crews in the present ring's rate, so that the next ring comes sooner |
+| A crew computes at most 40 batches | Fewer than 45 crews cannot fill a step | |
+| Slices take 6.6 s after the plan, where they took 4.7 s | About 2 s. We did not trace it | |
+
+None of these cures was tried. Each changes a rule of the ledger, and there was no time left to test that at this size. The first step of each fresh ring made 56 to 106 batches a second, so 70 may be within reach.
+The causes of the miss at 120 are [as before](#what-stands-in-the-way-of-12-s).
+
+### The faults and the checks
+
+| Fault | What happened |
+|---|---|
+| An amendment of the learning rate | It took effect 61 s after the ledger had it |
+| 16 of the 80 machines cut off for 110 s | The voters fell to 972, close to the floor of 946. Four steps took 28 to 38 s, and counted 560 to 1,480 batches. Of the 220 members there that lost their seats, 205 soon had them again, in the median 11 s after the links came back. Turnover went on meanwhile |
+| A power cut on 10 other machines, with unsynced writes lost, and a restart 30 s later | The next steps took 35, 30 and 29 s. The 160 honest peers that started again resumed after 18 s in the median, and 122 s at most. The scenario's clock began again on those machines, so their turnover stopped |
+
+`tests/promises/check.py` read the logs of all 1,530 honest members, with 1,318 restarts. It also got copies of the lines that the power cut erased. It found no fork, no lost step, no block without its quorum, no crash and no honest ban or conviction. The run banned 79 attackers.
+Its verdict `progress` fails, because it demands that peers finish, and we stopped them at step 150 of 185. Of the 1,194 honest members that were awake then, 1,173 had step 150. The other 21 were still catching up after their sleep.
+
+The verdict `batches-once` held on the whole ledger of the first peer. `swarmgrad verify` found no fault in 193 folders, which were all the honest ones of the power cut and three archives elsewhere. In two archives it recomputed all 150 state hashes and all 79 bans. The task was `synthetic`, so the verdicts that need the checker's own task were not given.
+
+The run also showed three weaknesses that lose no step.
+
+- **Two of the three archives that slept stayed incomplete.** After 38 minutes one still lacked the aggregates of steps 13 to 28, and the other lacked 65 blocks. Two other archives held them, and the ordinary peers had probably pruned them. An archive seems to find so rare a holder only by chance, but we did not trace this. `verify` names the gaps.
+- **A few sleepers came back slowly.** The 1,095 that resumed took 34 s in the median, 75 s for nine tenths and 522 s at most. Four more had been reading blocks for 159 to 463 s when the run ended, at one or two blocks a second.
+- **Leavers stayed long.** They stopped after 36 s in the median, but a tenth needed over 176 s and one 974 s. beef7035 and dec90876 let a leaver go sooner, and have not run at this size.
+
+## 1,000 peers beside format 6
+
+**`far-attacked` makes 15.9 batches a second with a p99 of 102 s, and misses the aims of 20 and 60 s. Calm `far` makes 25.6, where we expected 30.** These runs are of ed2a91c3, at 8 bits. Each had 64 machines of 4 cores.
+
+There was no time to take turns. So the two formats ran at the same time, on the even and the odd machines of 128 with one model of processor. We stopped format 6 after step 22, and calm `far` then ran on its machines.
+
+| | Batches a second | Batches in a step | Median step, s | p99, s | Longest, s |
+|---|--:|--:|--:|--:|--:|
+| The limit under attack: 830 workers in crews of 10 | 33 | 1,000 | 30 | | |
+| `far-attacked`, steps 2 to 30 | **15.9** | 980 | 59 | 102 | 109 |
+| The same, steps 2 to 22 | 15.6 | 973 | 59 | 104 | 109 |
+| Format 6 in 8c65cc67, steps 2 to 22 | 11.9 | 697 | 55 | 126 | 138 |
+| The calm limit: crews of 9, at 2.5 s for a batch | 44 | 1,000 | 22.5 | | |
+| Calm `far`, steps 2 to 10 | **25.6** | 1,000 | 39 | 44 | 44 |
+
+Format 7 gains by counting more batches in a step, and its median step is longer. Format 6 counts only the batches of honest trainers, while format 7 also has the attackers' share computed. Calm `far` made 42 in an earlier release, on other machines, so crews cost it about two fifths. The first step, which the rates leave out, took 122 s in both runs of format 7 and 56 s in format 6.
+
+| Seconds until an honest member... | Attacked, from step 6: half | 90% | Last | Calm: half | 90% | Last |
+|---|--:|--:|--:|--:|--:|--:|
+| Has computed its update | 41.7 | 49.4 | 53.8 | 18.7 | 22.2 | 26.1 |
+| Hears the plan | 54.4 | 54.5 | 54.9 | 27.6 | 27.7 | 28.9 |
+| Has all slices | 57.4 | 58.3 | 59.6 | 36.2 | 38.3 | 39.7 |
+| Hears that the step is committed | 59.2 | 59.3 | 60.1 | 39.4 | 39.5 | 40.8 |
+
+Under attack a member trained for 59% of the time. A step took 4.3 s of the median member's processor and 8.1 s of the busiest's. In the calm run those figures were 46%, 2.8 s and 3.8 s. The machines were half idle in both. The slowest fifth of the members were 80% of the last tenth to compute under attack, and 92% in the calm run.
+
+| Aim | What stands in the way |
+|---|---|
+| 20 under attack | The copies. From step 14 on, crews of 17 compute 20 to 22 batches each, which takes a slow member about 50 s. Such crews allow about 20 batches a second even if nothing else took time. Crews of 10 are too frail, since 47 of 90 failed in the first attacked step |
+| A p99 of 60 s | The median is 59 s already. Step 5 took 109 s, because 31 of its 57 crews held trials and the others got 38 batches each. Step 16 took 83 s, when 2% of the honest froze and one crew failed |
+| 30 when calm | The exchange among 111 crews takes 11 s, against 4 s among about 50. And the slowest member of each crew sets the plan's time, since calm crews have no spare member |
+
+`tests/promises/check.py` found no breach in either run of format 7. The attacked run had 59 restarts, and banned 45 attackers and no honest member.
+
+## Earlier runs of 1,800 peers
+
+Format 6 was not run again beside these, so its figures are from other machines. **All of these runs on 640 cores but that of 2f36b78d sent 6 bits for each value,** which was the default for a while. It is now 8 again.
+
+**They kept stepping, at 100 batches a second under attack and 106 with turnover.** The aims were 120 with a median step of 12 s, and 70. This is the case `collective`, with 4M floats and emulated home links.
 
 | Run | Cores | First ring | Batches a second | Median step, s | Longest, s |
 |---|--:|--:|--:|--:|--:|
@@ -39,7 +158,7 @@ The limit adds three parts. Nine copies of one batch for each member take 1.8 s.
 The last run took its first step after 38 s, and its first steps under attack were the slower ones. It had other processors than the run with faults, so the two do not show what 8 bits cost.
 The run with faults had the source of 3fd4cdc7, with the change of 3b39c412. Its first step ended after 68 s. Twice the cores, a new exchange and larger crews came together, so we cannot say what each gained. A peer still had only about a quarter of a core.
 
-Turnover sent 2% of the honest to sleep each minute, half of them without notice. The two runs ended after 29 and 16 such steps, before any sleeper returned. So the aim of 150 steps is not shown.
+Turnover sent 2% of the honest to sleep each minute, half of them without notice. The two runs ended after 29 and 16 such steps, before any sleeper returned. So they hid [what returning sleepers cost](#what-stands-in-the-way-of-70).
 
 ### Where a step's time goes
 
@@ -115,9 +234,9 @@ It was slow, because up to four fifths of a try's crews failed. Vanished members
 | Blocks held up to 112 single presences, and checking them took 17% of the samples | A voter asked others to carry its presence while it was saving a block | It now waits 5 s first |
 | Under turnover, all slices were stored 12 s before their step's block | Blocks for seats came too quickly for any leader to collect a quorum | [They wait longer](seeds-and-crew-sizes.md#blocks-for-seats) |
 
-## 1,000 peers with slow batches
+## Earlier runs of 1,000 peers
 
-**`far-attacked` makes about 14 batches a second, and the aim of 20 is missed.** It ran on 64 machines of 4 cores. A batch takes 1.5 to 2.5 s. The scenario was made for 16 steps and not 30, so about five members were killed in each step and not two.
+**`far-attacked` made about 14 batches a second at 6 bits.** It ran on 64 machines of 4 cores. A batch takes 1.5 to 2.5 s. The scenario was made for 16 steps and not 30, so about five members were killed in each step and not two.
 
 | | Batches a second, from step 2 | From step 6 | Median step, s | Longest, s |
 |---|--:|--:|--:|--:|
