@@ -906,3 +906,7 @@ The default of rounds went from 2 or 4 bits to 8, and four tests follow it. Thei
 | `test_forecast.py`, what `init` chose | A step uploads 6 MB and the run takes 11 minutes, where they were 2 MB and 5 minutes |
 
 Tests of rounds that name no precision now run at 8 bits. The simulator's default is still 4 bits. A second reader read all four. They follow the new default and are as strict.
+
+## A spread run with one archive
+
+In `test_local.py`, the test of machines that share nothing now makes one of its five peers an archive. It also demands that the other peer on that machine is none. Its earlier demands are unchanged. No second reader has checked this change.
