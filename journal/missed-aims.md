@@ -4,7 +4,34 @@
 
 ## 100 peers on home links, under attack
 
-This is `home-attacked`. The aims were 20 batches a second and a p99 of 8 s. [What members wait for](home-waits.md) tells how a steady step came down to about 5 s. That alone would give nearly 20, so the miss lies in steps 2 to 7.
+This is `home-attacked`. The aims were 20 batches a second and a p99 of 8 s. [What members wait for](home-waits.md) tells how a steady step came down to about 5 s. That alone would give 18 to 19, so most of the miss lies in steps 2 to 7.
+
+### Time against the limit
+
+The release's source and format 6 took turns on an idle EPYC of 32 cores, for 20 steps at 8 bits.
+
+| | Batches a second | Batches in a step | Median step, s | p99, s | Longest, s |
+|---|---|---|---|---|---|
+| The limit of the links | 42 | 100 | 2.4 | | |
+| 5fa042ae | 13.5, 13.2, 13.9 | 100, but 12 to 80 in two or three steps | 5.2, 5.6, 5.2 | 14.5, 15.0, 16.9 | 15.1, 15.9, 18.2 |
+| 8c65cc67 | 10.5, 10.1, 10.2 | 63 to 96 | 7.9, 7.9, 7.8 | 8.7, 9.7, 11.8 | 8.7, 9.7, 12.6 |
+
+The longest step was always the first under attack. It is 2 to 4 s longer than in [the timing before](home-waits.md#the-final-timing), which had the same deadlines, and we do not know why. Calm steps 2 and 3 took about 7 and 9 s. We did not trace those on the idle machine.
+
+The next table is of steps 8 to 20 of the second run.
+
+| Seconds until an honest member... | Half | 90% | Last | Last, in the worst step | Its share of a member's time |
+|---|--:|--:|--:|--:|--:|
+| Has its update | 0.2 | 0.4 | 0.5 | 2.7 | 7% |
+| Hears the plan | 0.7 | 1.4 | 1.4 | 3.5 | 11% |
+| Has its column's inputs | 1.7 | 2.1 | 2.4 | 4.3 | 14% |
+| Has all slices | 3.4 | 3.9 | 5.2 | 7.6 | 31% |
+| Has stored them | 3.6 | 4.0 | 5.4 | 7.6 | 2% |
+| Hears that the step is committed | 5.5 | 5.6 | 5.7 | 7.7 | 35% |
+
+Uplinks were 46% busy, and a member trained for 26% of the time, mostly during the votes. The slices travel about as quickly as the uplinks allow. **The largest wait is the 1.5 s from 90% having stored them to the commit,** where a block takes about 0.6 s in the simulator. The next updates fill the shared cores in that time. A step took 1.3 s of the median member's processor, or about 4 s of all 32 cores for 100 such members.
+
+**The last ones are those who cannot punch a link.** They are 12% of the honest, but 84% of the last tenth to have all slices, since they depend on the few members that can be dialled. They are in no crew, and the quorum does not need them. Thin uplinks were no more common among the last than among all.
 
 ### Why the first attacked steps are slow
 
@@ -87,7 +114,7 @@ This is `processor.py --peers 128 --floats 10000000 --steps 8`, in the same turn
 
 | Case | What sets the pace | More |
 |---|---|---|
-| `uneven` | All crews have one pace, and a random crew nearly always holds a slow member. Most steps were also under attack | [Heavy tails](home-waits.md#heavy-tails) |
+| `uneven` | It was never timed in turns with format 6. All crews have one pace, and a random crew nearly always holds a slow member. Most steps were also under attack | [Heavy tails](home-waits.md#heavy-tails) |
 | `collective`, 1,800 peers | Crews of about 30 compute 33 batches each, and a step needs two blocks of 2 s | [What stands in the way of 12 s](where-the-time-goes.md#what-stands-in-the-way-of-12-s) |
 | `collective`, while members come and go | A ring takes no new members, so its crews thin out and fail until the next ring | [What stands in the way of 70](where-the-time-goes.md#what-stands-in-the-way-of-70) |
 | `far` and `far-attacked` | Each batch is computed by a whole crew, and crews grow when misses are common | [1,000 peers](where-the-time-goes.md#1000-peers-beside-format-6) |
