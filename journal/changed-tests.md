@@ -909,4 +909,4 @@ Tests of rounds that name no precision now run at 8 bits. The simulator's defaul
 
 ## A spread run with one archive
 
-In `test_local.py`, the test of machines that share nothing now makes one of its five peers an archive. It also demands that the other peer on that machine is none. Its earlier demands are unchanged. No second reader has checked this change.
+In `test_local.py`, the test of machines that share nothing now makes one of its five peers an archive. It also demands that the other peer on that machine is none. Its earlier demands are unchanged. A second reader found it stricter than before.
