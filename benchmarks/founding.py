@@ -99,15 +99,14 @@ def main() -> None:
     os.environ["PYTHONPATH"] = str(EXAMPLES)
     for name in MODEL_FILES:
         hf_hub_download(MODEL, name)
-    lines = []
     for case in options.cases:
         with tempfile.TemporaryDirectory() as folder:
             for operation, figures in measure(case, Path(folder), options.threads):
-                lines.append(
+                print(
                     f"{case} {operation}: {figures['seconds']:.1f} s, {figures['cpu_seconds']:.0f} s of "
-                    f"processor time, {figures['memory_bytes'] / 1e9:.1f} GB"
+                    f"processor time, {figures['memory_bytes'] / 1e9:.1f} GB",
+                    flush=True,
                 )
-    print("\n".join(lines))
 
 
 if __name__ == "__main__":

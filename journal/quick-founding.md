@@ -102,6 +102,7 @@ The held-out loss took as long as about 20 gradients, where the estimate of the 
 
 ## Left open
 
+- The small runs have no idle readings. On the idle machine, all cases of `benchmarks/founding.py` together overran a limit of 260 s, where 170 s had been guessed. The script then printed only at its end, so nothing was kept. It now prints each case at once.
 - A script's `init` imports torch three times in a row: in the founder, in the second process and in the process that runs the loop. That was 16 s of 23 for the digits example. Starting them early would import torch before the script does, which changes what a script's own settings act on.
 - Python takes 1 to 2 s to shut down with torch and transformers loaded. Skipping that would also skip a task's own clean-up.
 - `export` still measures the held-out loss, since that keeps a diverged model from being exported.
