@@ -10,10 +10,10 @@ HERE = Path(__file__).parent
 
 @pytest.fixture
 def unpack(tmp_path, monkeypatch):
-    """Unpacks a run in `folders/`. Returns the release's answers about its peers' folders, by their paths."""
+    """Unpacks a stored run. Returns the release's answers about its peers' folders, by their paths."""
 
-    def unpack(name):
-        path, said_path = HERE / f"folders/{name}.tar.xz", HERE / f"folders/{name}.json"
+    def unpack(name, stored="folders"):
+        path, said_path = HERE / f"{stored}/{name}.tar.xz", HERE / f"{stored}/{name}.json"
         if name == "revision_1":
             path, said_path = HERE.parent / "migration/format6.tar.xz", HERE / "revision_1.json"
         with tarfile.open(path) as archive:
