@@ -1,5 +1,6 @@
 """`init` holds a script's task against the script's own loop, and refuses one that would train otherwise."""
 
+import socket
 import sys
 from contextlib import suppress
 
@@ -389,6 +390,10 @@ def owned(tmp_path, monkeypatch):
         named_in_bytes={"after_epoch": "open(bytes(BEST), 'wb').close()"},
         listed={"after_epoch": "os.mkdir(f'{BEST}s'); os.listdir(f'{BEST}s')"},
         opened_before={"build": "log = BEST.open('ab', 0)", "after_epoch": "log.write(b'epoch')"},
+        mapped={
+            "build": "scores = numpy.memmap(BEST, mode='r+')",
+            "after_epoch": "scores += 1; scores.flush()",
+        },
     ),
 )
 def test_a_loop_that_saves_goes_on_and_leaves_its_owners_files_alone(init, owned, parts):
@@ -405,6 +410,26 @@ def test_another_change_to_a_file_ends_the_test_and_init_says_so(init, owned, ch
         and "no further, because line" in said
         and "a trial of the loop may not" in said
     )
+
+
+@pytest.mark.parametrize(
+    "parts",
+    cases(
+        later={"after_epoch": "socket.create_connection(ADDRESS).send(b'loss')"},
+        while_built={
+            "build": "link = socket.create_connection(ADDRESS)",
+            "after_epoch": "link.send(b'loss')",
+        },
+    ),
+)
+def test_a_loop_sends_nothing_to_a_server(init, parts):
+    with socket.create_server(("127.0.0.1", 0)) as server, suppress(BlockingIOError):
+        with suppress(UserError):
+            init(**parts, top=f"import socket; ADDRESS = {server.getsockname()}")
+        server.setblocking(False)
+        while True:
+            with server.accept()[0] as link, suppress(BlockingIOError):
+                assert not link.recv(4, socket.MSG_DONTWAIT)
 
 
 def has_landlock():

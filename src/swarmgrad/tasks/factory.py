@@ -1,7 +1,6 @@
 """How a task is built from a run file."""
 
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
-from contextlib import closing
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -17,6 +16,7 @@ from swarmgrad.protocol.types.run import BATCH_NUMBER_BYTES, LOCAL_STEP_BYTES, D
 from swarmgrad.tasks.base import Machine, Task
 from swarmgrad.tasks.shards import whole_files
 from swarmgrad.tasks.sources import Source
+from swarmgrad.tasks.suspension import abandon
 
 MICRO_BATCH_TOKENS = 2048
 
@@ -84,8 +84,9 @@ class TaskFactory:
     def __call__(self, setup: Setup) -> Task:
         if not isinstance(built := self.build(setup), Generator):
             return cast(Task, built)
-        with closing(built):  # What follows the `yield` is the script's own loop, which no peer runs.
-            return cast(Task, next(built, None))
+        task = next(built, None)
+        abandon(built)  # What follows the `yield` is the script's own loop, which no peer runs.
+        return cast(Task, task)
 
     def sharder(self, cut: Sharder) -> Sharder:
         """Mark the function that turns the founder's data files into shards. By default each file is one."""

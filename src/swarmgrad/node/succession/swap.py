@@ -33,6 +33,7 @@ from swarmgrad.node.storage.records import Records
 from swarmgrad.node.storage.shelf import DRAFT as SHARD_DRAFT
 from swarmgrad.node.storage.store import DATABASE, READY
 from swarmgrad.node.succession.lineage import earlier, held_runs
+from swarmgrad.node.succession.vacancy import require_no_foreign_files
 from swarmgrad.protocol.types.run import FORMAT, format_of, origin_of
 
 DRAFT, CLEARED = ".drafting", "cleared"
@@ -66,6 +67,7 @@ def vacant(home: Home) -> Iterator[None]:
             raise UserError(
                 f"{home.path} holds a run already: choose another --home, or continue it with --from"
             )
+        require_no_foreign_files(home)
         try:
             yield
         finally:

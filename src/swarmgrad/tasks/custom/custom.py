@@ -16,8 +16,9 @@ from swarmgrad.plugins import LIBRARIES, Plugins, helpers_in, top_of
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import HiddenState, Machine, Task
 from swarmgrad.tasks.custom.configuration import Files, Loaded, is_noting, noting_build, noting_files
+from swarmgrad.tasks.custom.handlers import intercept_handlers
 from swarmgrad.tasks.custom.listings import intercept_listings, listings
-from swarmgrad.tasks.custom.loops import has_loop
+from swarmgrad.tasks.custom.loops import has_loop, refuse_return_within_block
 from swarmgrad.tasks.custom.outside import building
 from swarmgrad.tasks.custom.times import noting_time, spans_in
 from swarmgrad.tasks.extras import missing_module
@@ -44,6 +45,11 @@ def is_script(name: str) -> bool:
 
 def script_has_loop(name: str) -> bool:
     return has_loop(_FACTORIES.source(name), name.partition(":")[2])
+
+
+def check_script(name: str) -> None:
+    """Refuse what would do harm as soon as the script ran."""
+    refuse_return_within_block(_FACTORIES.source(name), name.partition(":")[2])
 
 
 def casts_to_float64(name: str) -> bool:
@@ -207,6 +213,7 @@ def run_factory(name: str, expected_digest: bytes, setup: Setup) -> Task:
 def _loading(name: str, digest: bytes) -> Iterator[None]:
     script = BUILDING.get(None)
     intercept_listings()
+    intercept_handlers()
     with (
         building(packages_of(name, digest)),
         _without_command_line(name),

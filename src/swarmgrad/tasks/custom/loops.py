@@ -4,10 +4,12 @@ import __future__
 
 import ast
 import inspect
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from types import FrameType
 from typing import Any, NamedTuple
+
+from swarmgrad.errors import UserError
 
 
 def has_loop(source: Path, function: str) -> bool:
@@ -17,6 +19,25 @@ def has_loop(source: Path, function: str) -> bool:
     later = (node for node in ast.walk(definition) if isinstance(node, ast.stmt))
     goes_on = bool(lines) and any(node.lineno > min(lines) for node in later)
     return goes_on or _return_before_loop(definition) is not None
+
+
+def refuse_return_within_block(source: Path, function: str) -> None:
+    """The block's clean-up would run on every peer with an untrained model, and often saves that."""
+    for block in _own_nodes(_definition(source, function)):
+        is_guarded = isinstance(block, ast.With) or (isinstance(block, ast.Try) and block.finalbody)
+        if is_guarded and any(isinstance(x, ast.Return) and x.value for x in _own_nodes(block)):
+            raise UserError(
+                f"the script returns within the block of line {block.lineno}, so every peer would run its "
+                "clean-up before any training: write `yield` in place of `return`"
+            )
+
+
+def _own_nodes(node: Any) -> Iterator[Any]:
+    """Without the bodies of the functions that it defines."""
+    for child in ast.iter_child_nodes(node):
+        if not isinstance(child, ast.FunctionDef | ast.Lambda):
+            yield child
+            yield from _own_nodes(child)
 
 
 def with_loop(function: Callable[..., Any]) -> Callable[..., Any]:

@@ -83,6 +83,17 @@ def is_shifted() -> bool:
     return bool((call := getattr(_thread, "call", None)) and call.shift)
 
 
+def is_watching() -> bool:
+    """Whether this thread is within a task's build or gradient."""
+    return getattr(_thread, "call", None) is not None
+
+
+def is_called_by_task() -> bool:
+    """Whether the function that asks was called by the task's own code."""
+    call, caller = getattr(_thread, "call", None), sys._getframe(2).f_globals.get("__name__", "")
+    return call is not None and caller.partition(".")[0] in call.packages
+
+
 def drawn_by(packages: Collection[str]) -> set[str]:
     return {name for package in packages for name in _DRAWN[package]}
 

@@ -27,6 +27,7 @@ from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import Task, Unfaithful
 from swarmgrad.tasks.founding import loop_recorder
 from swarmgrad.tasks.founding.loop_recorder import Arrays, End, Step
+from swarmgrad.tasks.founding.scratch import landlock_version
 from swarmgrad.tasks.pytorch.accuracy import MOST_ERROR, NEGLIGIBLE, USUAL_ERROR
 from swarmgrad.tasks.pytorch.script import ScriptTask
 from swarmgrad.tasks.pytorch.script_optimizer import TOLERANCE
@@ -40,6 +41,7 @@ SLIGHT = 0.05
 """An error is held against at least this share of a usual size, since some values are only rounding."""
 ROUNDING = 2.0**-22
 """Of a float32 value after a few operations."""
+UNCONFINED = "This kernel has no Landlock, so a native library in that loop could have changed your files."
 
 
 def compare_with_loop(task: Task, spec: TaskSpec, shards: Path) -> list[str]:
@@ -70,6 +72,7 @@ def compare_with_loop(task: Task, spec: TaskSpec, shards: Path) -> list[str]:
     return [
         f"The task matches the script's loop for {reach}. Later steps and other rows were not tested.",
         *([f"The loop got no further, because {message.reason}."] if message.reason else []),
+        *([] if landlock_version() else [UNCONFINED]),
     ]
 
 
