@@ -27,7 +27,7 @@ from swarmgrad.protocol.effects import (
     Stop,
     Urgency,
 )
-from swarmgrad.protocol.lifecycle import Course, Lifecycle, Turn, Wait
+from swarmgrad.protocol.lifecycle import Course, Lifecycle, Owed, Turn, Wait
 from swarmgrad.protocol.line_speed import FALL, LineSpeed
 from swarmgrad.protocol.options import Options
 from swarmgrad.protocol.own_membership import OwnMembership
@@ -217,9 +217,10 @@ class Core:
         self.effects.append(Reached(milestone, step))
         self.note(milestone.name.lower(), step=step, **fields)
 
-    def turn(self, turn: Turn, wait: Wait | None = None, reason: str = "") -> None:
+    def turn(self, turn: Turn, wait: Wait | None = None, reason: str = "", owed: Owed | None = None) -> None:
         if self.life.course_after(turn) is Course.STOPPED is not self.life.course:
-            self.effects.append(Stop(turn, self.view.last_height, wait, reason))
+            height, for_good = self.view.last_height, self.membership.for_good
+            self.effects.append(Stop(turn, height, wait, reason, owed or Owed(), for_good))
         self.life.take(turn)
 
     def refused(self, reason: str, turn: Turn = Turn.REFUSED) -> None:

@@ -137,7 +137,8 @@ class Follower:
             step_seconds=ctx.step_seconds,
             saved_height=self.sync.saved_height if ctx.held_after is None else ctx.held_after,
             model_step=model.step if model else 0,
-            held_step=self.replica.held_step,
+            # No block takes a notice after the run's end, so two leavers would rely on each other's copy.
+            held_step=0 if ctx.membership.for_good and ctx.has_ended else self.replica.held_step,
             revision=ctx.view.revision,
         )
 

@@ -4,6 +4,7 @@ They are apart because a leaver votes as it did before. `sync.recovery` finds th
 `leaving` those of the second. A turn that has no row changes nothing.
 """
 
+from dataclasses import dataclass
 from enum import Enum, auto
 
 
@@ -87,10 +88,31 @@ class Wait(Enum):
     HEIR = auto()
     DATA = auto()
     """Members are still copying shards from me, and I may be the only one who has them."""
+    RECEIPTS = auto()
+    """Nobody has shown me a copy of some shard that I hold."""
     LAST_STEP = auto()
     OWN_DISK = auto()
     QUIET = auto()
     ABSENTEES = auto()
+    GAPS = auto()
+    """My archive lacks blocks, steps or data."""
+
+
+@dataclass(frozen=True)
+class Owed:
+    """What is left undone as a peer stops. It is false if nothing is."""
+
+    step: int | None = None
+    """My last step, if too few others are shown to hold it."""
+    shards: int = 0
+    """How many of mine nobody else is shown to hold."""
+    lacking_blocks: int = 0
+    lacking_steps: tuple[int, ...] = ()
+    lacking_shards: int = 0
+    """The gaps of my archive, once the run has ended."""
+
+    def __bool__(self) -> bool:
+        return self != Owed()
 
 
 REJECTIONS = (
