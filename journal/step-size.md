@@ -53,3 +53,18 @@ A step takes its job's batches, the bytes of about two vectors over 0.7 of the u
 | 100 | 4M | 20 | 150 ms | 0.2 s | 11.22 s | 7.13 s | 5,592 and 5,286 | 31,930 |
 
 The last row took five blocks for a step in place of two. The forecast was not bent to fit it. The worth is still held only against two races of format 6.
+
+## The default step of a run by epochs
+
+One epoch of 208 batches reached a loss of 2.40 in 104 steps when 2 members were expected, and 3.82 in 6 steps when 40 were. So the default step now leaves such a run 100 steps, or 20 of rounds, but is never smaller than a pair of members would get. The 100 is a judgement: it is the smallest count that we have seen to be enough, and no other was raced. A warning, as scripts get, would have left the default wrong.
+
+## Another size in the middle of a run
+
+The claim above, that an amendment of B keeps the rate's place, held only for a default `decay_steps`. [The warm-up and all named counts stayed in the old unit](bugs/larger-steps-turn-the-schedule-back.md).
+
+| Option | Outcome |
+|---|---|
+| Add up the position step by step | The default `decay_steps` would depend on the step at which the amendment passes, which is unknown when it is drafted |
+| Let the ledger keep the first B as the unit | It needs a new rule and a field in each successor, and leaves runs at revision 1 unprotected |
+| Rescale the file's counts in silence | The next `amend` with the same file would put the old counts back |
+| **Rescale the defaults, and refuse named counts with their new values** | It needs no rule, holds for successors, and the file stays true. It costs the organizer one edit |

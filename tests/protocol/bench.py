@@ -4,6 +4,7 @@ from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules import ledger, steps
+from swarmgrad.protocol.rules.revisions import KNOWN
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Certificate, Commit, Phase
@@ -35,7 +36,16 @@ def wrong_result(job, variant=0):
 
 class Bench:
     def __init__(
-        self, founders, *, seed=0, steps=10**6, floats=100_000, keys=(FakeIdentity, FakeVerifier), **rules
+        self,
+        founders,
+        *,
+        seed=0,
+        steps=10**6,
+        floats=100_000,
+        keys=(FakeIdentity, FakeVerifier),
+        task=None,
+        revision=KNOWN,
+        **rules,
     ):
         self.seed, self.identity_type, self.verifier = seed, keys[0], keys[1]()
         self.identities = [self.identity("member", number) for number in range(founders)]
@@ -45,7 +55,7 @@ class Bench:
             name="test",
             seed=seed,
             steps=steps,
-            task=TaskSpec("synthetic"),
+            task=task or TaskSpec("synthetic"),
             calibration=Calibration(floats, floats, bytes(32), 1.0, 0.1, 10.0),
             optimizer=OptimizerSpec(),
             precision=Precision(),
@@ -53,6 +63,7 @@ class Bench:
             checkpoint=bytes(32),
             inviter=self.identities[0].key,
             founders=tuple(member_of(identity, "") for identity in self.identities),
+            revision=revision,
         )
         self.first_view = self.view = ledger.genesis(run, digest(run.encode()), self.verifier)
         self.commits, self.events = [], []

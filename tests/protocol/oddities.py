@@ -70,6 +70,7 @@ def odd_values(value, kind, digests):
         case inspect.EnumType() | inspect.LiteralType():
             return list(getattr(kind, "cls", None) or kind.values)
         case inspect.VarTupleType():
+            value = (1,) * (kind.min_length or 1) if value is None else value
             return [(), value * 2, value[:1] * min(kind.max_length or 500, 500)]
     return []
 

@@ -3,6 +3,7 @@
 import pytest
 
 from swarmgrad.errors import Invalid
+from swarmgrad.protocol.rules.revisions import KNOWN
 from swarmgrad.protocol.types.amendments import Change, Motion
 from swarmgrad.protocol.types.entries import Amendment
 from swarmgrad.protocol.types.records import encode
@@ -94,12 +95,12 @@ def test_nobody_expires_during_a_pause():
 
 def test_later_rules_begin_once_enough_voters_know_them_at_two_checkpoints():
     bench = Bench(20, checkpoint_steps=1).begin()
-    say(bench, range(16), revision=2)
+    say(bench, range(16), revision=KNOWN + 1)
     for _ in range(4):
         bench.calm_step()
-    say(bench, [16], revision=2)
+    say(bench, [16], revision=KNOWN + 1)
     bench.calm_step()
-    assert bench.state.revision == 1
+    assert bench.state.revision == KNOWN
     bench.calm_step()
     with pytest.raises(Invalid, match="later swarmgrad"):
         bench.commit()

@@ -12,7 +12,7 @@ from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.entries import Model, Publication
 from swarmgrad.protocol.types.records import encode
-from swarmgrad.protocol.types.run import Workload
+from swarmgrad.protocol.types.run import TaskSpec, Workload
 
 from .attacks import Lie
 from .bench import Bench, wrong_result
@@ -193,3 +193,14 @@ def test_a_peer_that_starts_from_any_snapshot_gets_the_same_states():
         assert canonical(view.state) == before, "a block has changed the view before it"
         view = ledger.accept(type(view)(view.run, view.domain, view.verifier, snapshot, view.tip), commit)
     assert view.state == swarm.state and swarm.state.workers.notices
+
+
+def test_a_step_of_rounds_divides_by_the_crews_that_are_there_whatever_attackers_break():
+    bench = Bench(8, task=TaskSpec("synthetic", local_steps=4), workload=Workload(20)).begin()
+    bench.commit(*bench.certify_all(but=bench.current.works[:1]))
+    bench.close()
+    assert (len(bench.view.plan.updates), bench.view.plan.divisor) == (3, 4)
+    bench.commit(*(bench.announcement(member, batch_ms=1000) for member in range(8)))
+    bench.close("exchange")
+    bench.commit(*bench.certify_all())
+    assert (len(bench.view.plan.updates), bench.view.plan.divisor) == (2, 4)

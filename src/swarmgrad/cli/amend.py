@@ -172,7 +172,7 @@ def _confirm(view: View, motion: Motion, *, withdrawing: bool) -> None:
     say("The amendment:")
     for change in changes_by(view, motion):
         say(f"  {change}")
-    if reason_to_ask(Settings(), amending.proposed(view.run, view.state, motion)):
+    if reason_to_ask(Settings(), amending.proposed(view.run, view.state, motion), view.state.training):
         say("This needs each volunteer's word: ask them to run `swarmgrad amend --accept`.")
     if view.state.amendments.pending:
         say(f"It replaces what is pending. {notices(view)[-1]}.")

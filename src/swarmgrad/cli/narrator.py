@@ -138,7 +138,9 @@ class Narrator:
             return f"{_SENTENCES[name].format_map(event)} {IF_ENDED}"
         if name == "proposed" and (pending := ctx.view.state.amendments.pending):
             proposed = amending.proposed(run, ctx.view.state, pending.motion)
-            asks = ctx.options.identity.key != run.inviter and bool(reason_to_ask(self._settings, proposed))
+            asks = ctx.options.identity.key != run.inviter and bool(
+                reason_to_ask(self._settings, proposed, ctx.view.state.training)
+            )
             return f"{notices(ctx.view)[-1]}." + " To agree, run `swarmgrad amend --accept`." * asks
         if name in ("amended", "resumed") and ctx.view.state.amendments.paused_at:
             return f"At step {ctx.view.state.training.step:,} {PAUSED}."

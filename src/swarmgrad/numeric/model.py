@@ -12,8 +12,8 @@ from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.numeric import _kernels, muon
 from swarmgrad.numeric.braking import STRIPE_FLOATS, braking_gains, no_gains, unbraked
 from swarmgrad.numeric.codec import Aggregate, Codec, Floats, Lengths, Radii
+from swarmgrad.numeric.rates import FULL_STEP, momentum, span_rates
 from swarmgrad.numeric.rates import learning_rate as learning_rate
-from swarmgrad.numeric.rates import momentum, span_rates
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.numeric.threads import blob_of, threads_for
 
@@ -120,6 +120,8 @@ class Model:
         self.step = step
         self.lag: float = 0
         """How many steps the schedule is behind. Short steps hold it back in a run that ends by batches."""
+        self.size = FULL_STEP
+        """That of the next step."""
         self.parameters: Floats = np.require(parameters, np.float32, ["C", "A", "W"])
         self._moments = zeros(trainable, _moment_type(spec))
         """SGD's momentum, or both of AdamW's moments in 16 bits each."""
@@ -146,12 +148,15 @@ class Model:
         if not self.spec.average_decay:
             return self.parameters
         result = np.concatenate([self._average, self.parameters[self.trainable :]])
-        self._fold_into(result[: self.trainable])
+        self._fold_into(result[: self.trainable], 1.0)
         return result
 
-    def _fold_into(self, average: Floats) -> None:
-        """As in PyTorch, the average begins with the parameters after the first step."""
-        share = np.float32(1 - self.spec.average_decay if self.step > 1 else 1)
+    def _fold_into(self, average: Floats, stride: float) -> None:
+        """As in PyTorch, the average begins with the parameters after the first step.
+
+        The parameters count for the `stride` of the step that starts from them.
+        """
+        share = np.float32((1 - self.spec.average_decay) * stride if self.step > 1 else 1)
         for start in range(0, len(average), PIECE_FLOATS):
             piece = average[start : start + PIECE_FLOATS]
             with np.errstate(all="ignore"):
@@ -161,7 +166,7 @@ class Model:
     def apply(self, codec: Codec, slices: Sequence[Buffer], radii: Radii, lengths: Lengths = None) -> bytes:
         """Take one step with the committed aggregate, in place, and return the new state hash."""
         aggregate = unbraked(self.spec, codec, slices, radii, lengths)
-        self._fold_into(self._average)
+        self._fold_into(self._average, self.size.stride)
         made = self._update(codec, aggregate, lengths, self.parameters, moves_moments=True)
         self.step, self.checksum = self.step + 1, made.checksum
         return made.state_hash
@@ -177,7 +182,7 @@ class Model:
         """Take a previewed step at no cost. The old parameters may change only as the next `out`."""
         if preview.update.step != self.step + 1 or preview.update.before is not self.parameters:
             raise ValueError("this preview is of another model or step")
-        self._fold_into(self._average)
+        self._fold_into(self._average, self.size.stride)
         self._owed = (preview.update._replace(after=None, moves_moments=True),)
         self.parameters, self.checksum = preview.parameters, preview.checksum
         self.step += 1
@@ -194,18 +199,19 @@ class Model:
         if spec.brakes and np.frombuffer(aggregate.factors).min() < 1:
             gains = braking_gains(codec, aggregate, self._velocity(), momentum(spec, self.position))
         if spec.clip_norm and (length := self._trained_length(aggregate, lengths)):
-            gain, gains = min(1.0, most := spec.clip_norm / length), np.minimum(gains, most)
+            most = spec.clip_norm * self.size.weight / length
+            gain, gains = min(1.0, most), np.minimum(gains, most)
         kind = _RULES[spec.name], spec.nesterov
         settings = (
             *kind,
             momentum(spec, self.position),
             spec.beta2,
-            spec.epsilon,
+            spec.epsilon * math.sqrt(self.size.stride),
             gains.tobytes(),
             STRIPE_FLOATS,
         )
         state = self.step + 1, self.trainable, self.parameters, self._moments
-        spans = span_rates(spec, self.trainable, self.position)
+        spans = span_rates(spec, self.trainable, self.position, self.size)
         flags = [(slice(*span), self.parameters[slice(*span)].copy()) for span in spec.flags]
         has_matrices, rates = spec.name == "muon" and any(span.rows for span in spec.spans), spans
         if has_matrices:

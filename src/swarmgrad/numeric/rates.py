@@ -4,11 +4,24 @@ import math
 from bisect import bisect_right
 from collections.abc import Sequence
 from fnmatch import fnmatchcase
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import Group, OptimizerSpec, Points, Span, TensorSpec
+
+
+class StepSize(NamedTuple):
+    """How a step compares with a full one."""
+
+    weight: float = 1.0
+    """Its aggregate is this share of its batches' mean."""
+    stride: float = 1.0
+    """It is this share of a step on the schedule. In a run that ends by its steps, each is a whole one."""
+
+
+FULL_STEP = StepSize()
 
 
 def learning_rate(spec: OptimizerSpec, step: float, stride: float = 1.0) -> float:
@@ -54,9 +67,23 @@ def in_rounds(spec: OptimizerSpec, length: int) -> OptimizerSpec:
     return replace(_with_points_moved(spec, 1, length), **counts, average_decay=spec.average_decay**length)
 
 
-def _with_points_moved(spec: OptimizerSpec, new: int, old: int) -> OptimizerSpec:
+def resized(spec: OptimizerSpec, old: int, new: int, since: int) -> OptimizerSpec:
+    """The same schedules by batches, if each step after `since` has `new` batches in place of `old`."""
+
+    def count(steps: int, start: int = since) -> int:
+        return steps if steps <= start else start - (start - steps) * old // new
+
+    return replace(
+        _with_points_moved(spec, old, new, since) if old != new else spec,
+        warmup_steps=count(spec.warmup_steps),
+        decay_steps=count(spec.decay_steps),
+        cooldown_steps=count(spec.cooldown_steps, 0),
+    )
+
+
+def _with_points_moved(spec: OptimizerSpec, new: int, old: int, since: int = 0) -> OptimizerSpec:
     def moved(points: Points) -> Points:
-        return tuple((step * new / old, value) for step, value in points)
+        return tuple((min(step, since) + max(step - since, 0) * new / old, value) for step, value in points)
 
     return replace(
         spec,
@@ -99,11 +126,22 @@ def with_spans(spec: OptimizerSpec, table: Sequence[TensorSpec]) -> OptimizerSpe
     return replace(spec, spans=() if spans == [Span(stop)] else tuple(spans))
 
 
-def span_rates(spec: OptimizerSpec, trainable: int, step: float) -> tuple[tuple[int, float, float], ...]:
-    """For each stretch of the trained floats: where it stops, its rate and its weight decay."""
+def span_rates(
+    spec: OptimizerSpec, trainable: int, step: float, size: StepSize = FULL_STEP
+) -> tuple[tuple[int, float, float], ...]:
+    """For each stretch of the trained floats: where it stops, its rate and its weight decay.
+
+    Short steps together do what full ones would. A decay that is added to the gradient shrinks with it.
+    Adam and Muon cancel the gradient's size and see only that it is noisier, so their rate shrinks by the
+    root of the stride, and their decay by the stride in all (journal/short-steps.md).
+    """
+    root = 1.0 if spec.name == "sgd" else math.sqrt(size.stride)
+    decay = size.weight if spec.name in ("sgd", "adam") else root
     spans = spec.spans or (Span(trainable),)
     own = {kind: for_group(spec, *kind) for kind in {(span.group, span.decays) for span in spans}}
-    rates = {kind: (learning_rate(settings, step), settings.weight_decay) for kind, settings in own.items()}
+    rates = {
+        kind: (learning_rate(each, step) * root, each.weight_decay * decay) for kind, each in own.items()
+    }
     return tuple((span.stop, *rates[span.group, span.decays]) for span in spans)
 
 

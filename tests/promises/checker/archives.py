@@ -72,7 +72,11 @@ class Audit:
     def _check_sum(self, step: StepRecord, true: list[np.ndarray]) -> None:
         """This sum is in plain arithmetic, with every batch at one weight however many the step has."""
         sizes, shift = [len(update.job.batches) for update in step.plan.updates], self.verdicts["shift"]
-        total = np.float32(np.dot(sizes, true) / step.view.run.rules.workload.step_batches)
+        divisor = step.view.run.rules.workload.step_batches
+        if step.view.run.task.has_rounds:  # They are averaged over the crews that are there.
+            shift.expect(len(sizes) <= step.plan.divisor <= divisor, f"step {step.step} has a wrong divisor")
+            divisor = step.plan.divisor
+        total = np.float32(np.dot(sizes, true) / divisor)
         is_logged = isclose(hypot(*step.radii), self._logged[step.step])
         shift.expect(is_logged, f"step {step.step} logged another radius")
         for column, radius in enumerate(step.radii):

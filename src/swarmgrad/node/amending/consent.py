@@ -6,12 +6,13 @@ from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.amending.answers import Answers, read_answers
-from swarmgrad.node.amending.mildness import is_mild
+from swarmgrad.node.amending.mildness import is_mild, shifts_to_higher_rates
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.succession.changes import replaces_model
 from swarmgrad.protocol.rules import amending
+from swarmgrad.protocol.rules.state import Training
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.amendments import Amended
 from swarmgrad.protocol.types.run import Run
@@ -34,8 +35,11 @@ def excess(settings: Settings, old: Run, new: Run) -> str:
     return ""
 
 
-def reason_to_ask(settings: Settings, new: Amended) -> str:
-    """Why the last amendment of `new` needs the owner's word, even if it fits this machine."""
+def reason_to_ask(settings: Settings, new: Amended, training: Training | None = None) -> str:
+    """Why the last amendment of `new` needs the owner's word, even if it fits this machine.
+
+    `training` is how far the run has come, if the amendment is still to take effect.
+    """
     old = new.before
     if settings.ask:
         return "you joined with --ask"
@@ -43,7 +47,8 @@ def reason_to_ask(settings: Settings, new: Amended) -> str:
         return ""
     if not (settings.any_data or new.task.has_data_of(old.task)):
         return "new data needs your word"
-    if not (settings.any_rates or is_mild(old, new, new.edition.after)):
+    rises = training is not None and shifts_to_higher_rates(old, new, training)
+    if not settings.any_rates and (rises or not is_mild(old, new, new.edition.after)):
         return "a higher rate or another change of the optimizer needs your word"
     if not settings.any_rates and new.rules.workload.step_batches < old.rules.workload.step_batches:
         return "fewer batches in a step need your word"
@@ -61,7 +66,7 @@ def objection(home: Home, settings: Settings, answers: Answers, view: View) -> s
     added = 0 if new.task.has_data_of(old.task) else new.task.disk_bytes
     if settings.archive and added > capacity.free_disk(home.path):
         return f"its data takes {capacity.amount(added)}, and less is free"
-    return excess(settings, old, new) or reason_to_ask(settings, new)
+    return excess(settings, old, new) or reason_to_ask(settings, new, view.state.training)
 
 
 def _as_agreed(settings: Settings, answers: Answers, number: int) -> Settings:

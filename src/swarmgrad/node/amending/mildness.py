@@ -4,12 +4,15 @@ Each change is compared with the settings that it replaces. A mild change never 
 them cannot add up to a harsh one.
 """
 
+from collections.abc import Iterator
 from itertools import product
 
 from msgspec.structs import replace
 
-from swarmgrad.numeric.rates import along, for_group
+from swarmgrad.numeric.rates import along, for_group, learning_rate, resized
 from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.protocol.rules import steps
+from swarmgrad.protocol.rules.state import Queue, Training
 from swarmgrad.protocol.types.run import Run
 
 _MAY_CHANGE = "learning_rate", "groups", "schedule", "decay_steps", "cooldown_steps", "final_rate_share"
@@ -18,17 +21,50 @@ _MAY_CHANGE = "learning_rate", "groups", "schedule", "decay_steps", "cooldown_st
 
 def is_mild(old: Run, new: Run, step: int) -> bool:
     """Whether a peer may go from the `old` optimizers to the `new` ones after `step` without asking."""
-    before, after = old.task.local_optimizer, new.task.local_optimizer
-    if before != after and old.optimizer.weight_decay:
+    if old.task.local_optimizer != new.task.local_optimizer and old.optimizer.weight_decay:
         return False  # The outer decay does not shrink with the local rate, and could wear the weights away.
-    if before and after and not _is_mild(before, after, step):
-        return False
-    return _is_mild(old.optimizer, new.optimizer, step)
+    return all(
+        _is_mild_for_group(was, now, step) or _is_mild_for_group(_refitted(was, old, new), now, step)
+        for was, now in _settings(old, new)
+    )
 
 
-def _is_mild(old: OptimizerSpec, new: OptimizerSpec, step: int) -> bool:
-    kinds = product((None, *range(len(old.groups))), (True, False))
-    return all(_is_mild_for_group(for_group(old, *kind), for_group(new, *kind), step) for kind in kinds)
+def _refitted(spec: OptimizerSpec, old: Run, new: Run) -> OptimizerSpec:
+    """The schedules of the `old` run, in steps of the `new` one's size if those count batches."""
+    if not new.rules.workload.total_batches:
+        return spec
+    return resized(spec, old.rules.workload.step_batches, new.rules.workload.step_batches, new.epochs_since)
+
+
+def shifts_to_higher_rates(old: Run, new: Run, training: Training) -> bool:
+    """Whether the change moves the run to another place in its schedule, from which its rates are higher.
+
+    Schedules count whole steps, so the new place is taken to be right within one.
+    """
+    after = training if new.task.has_batches_of(old.task) else replace(training, queue=Queue())
+    here, there = _position(old, training), _position(new, after)
+    return here != there and any(
+        min(learning_rate(now, max(there + offset, 0), 0) for offset in (-1, 0, 1)) > learning_rate(was, here)
+        or _highest_from(now, there + 1) > _highest_from(was, here)
+        for was, now in _settings(old, new)
+    )
+
+
+def _position(run: Run, training: Training) -> float:
+    return steps.progress(run, training) / run.rules.workload.step_batches
+
+
+def _highest_from(spec: OptimizerSpec, step: float) -> float:
+    corners = [spec.warmup_steps] if isinstance(spec.schedule, str) else [at for at, _ in spec.schedule]
+    return max(learning_rate(spec, max(step, corner)) for corner in (step, *corners))
+
+
+def _settings(old: Run, new: Run) -> Iterator[tuple[OptimizerSpec, OptimizerSpec]]:
+    """For each kind of tensor, in the swarm's optimizer and in that of any rounds."""
+    for was, now in (old.optimizer, new.optimizer), (old.task.local_optimizer, new.task.local_optimizer):
+        if was and now:
+            for kind in product((None, *range(len(was.groups))), (True, False)):
+                yield for_group(was, *kind), for_group(now, *kind)
 
 
 def _is_mild_for_group(old: OptimizerSpec, new: OptimizerSpec, step: int) -> bool:

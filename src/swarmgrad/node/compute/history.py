@@ -177,6 +177,7 @@ class History:
     def tune(self, model: BoundedModel, work: StepRecord) -> Codec:
         """Give a model the rates of this step, and return the step's codec."""
         model.spec, model.lag = self.run_at(work.number).optimizer, work.number - 1 - work.position
+        model.size = work.size
         return codec_of(self._run, len(work.roots))
 
     def radii_from(self, step: int) -> Iterator[tuple[StepRecord, list[Buffer], tuple[float, ...]]]:

@@ -34,14 +34,14 @@ class _Step(NamedTuple):
     """Those of them who signed a result that the step has used."""
 
 
-def _step_of(attempt: Try, number: int) -> _Step | None:
+def _step_of(attempt: Try, number: int, full: int) -> _Step | None:
     if attempt.phase != "stepped" or attempt.plan is None:
         return None
     works = [work for work in attempt.works if not work.is_trial]
     used = {update.job for update in attempt.plan.updates}
     signers = (tallies.signers_of(work, work.certified) for work in works if work.job in used)
     dealt = frozenset(member for work in works for member in work.crew)
-    return _Step(number, len(attempt.plan.batches), attempt.plan.divisor, dealt, frozenset().union(*signers))
+    return _Step(number, len(attempt.plan.batches), full, dealt, frozenset().union(*signers))
 
 
 def teams(peers: list[PeerRow]) -> list[Team]:
@@ -88,7 +88,8 @@ class Chain:
             before, self.view = self.view, ledger.apply(self.view, commit.block, is_committed=True)
             self.bans.observe(self.view)
             attempt = self.view.state.training.previous
-            if self.view.step > before.step and attempt and (step := _step_of(attempt, self.view.step)):
+            full = before.rules.workload.step_batches
+            if self.view.step > before.step and attempt and (step := _step_of(attempt, self.view.step, full)):
                 self._recent.append(step)
 
     @property

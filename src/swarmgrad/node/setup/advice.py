@@ -7,6 +7,7 @@ from msgspec import structs
 
 from swarmgrad.node.setup.choice import SCRIPT_BATCHES, best_rounds
 from swarmgrad.node.setup.forecast import Forecast
+from swarmgrad.node.setup.workload import FEWEST_STEPS
 from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.types.run import Workload
 from swarmgrad.tasks.registry import is_from_scratch
@@ -40,7 +41,10 @@ def _gain_of_sharing(given: Forecast, precision: Precision) -> float:
 def _changes(given: Forecast) -> Iterator[tuple[Forecast, str]]:
     expected, seconds = given.expected, given.gradient_seconds or 0
     # A script's step keeps its size, however many crews there are.
-    resized = given if given.task.script_optimizer else replace(given, step_batches=0, job_batches=0)
+    # So does that of a run whose epochs are too short for larger ones.
+    is_short = 0 < given.rules.workload.total_batches < 2 * FEWEST_STEPS * given.step_batches
+    keeps_size = given.task.script_optimizer or is_short
+    resized = given if keeps_size else replace(given, step_batches=0, job_batches=0)
     unchecked = structs.replace(given.rules, least_signers=1)
     if (trusting := replace(resized, rules=unchecked)).crews > given.crews:
         yield trusting, "with least_signers = 1 under [rules], which notices no faulty machine"

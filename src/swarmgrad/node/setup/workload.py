@@ -11,6 +11,8 @@ EARLIER_CALLS = 9
 """Crews are planned at the size that they have on a run's tenth ring. Later rings have slightly larger."""
 MOST_ROUNDS = 128
 """Nobody has measured more in one step."""
+FEWEST_STEPS = 100
+"""The default step of a run by epochs leaves it so many. Fewer learn far less (journal/step-size.md)."""
 
 
 def expected_peers(run: Run) -> int:

@@ -79,7 +79,7 @@ def _new_works(draft: Draft, crews: list[Crew]) -> list[Work]:
     """The batches are dealt as evenly as possible. If there are few, the crews take turns at them."""
     training, workload = draft.state.training, draft.rules.workload
     batches = queue.take(draft, min(workload.step_batches, len(crews) * workload.job_batches))
-    lag, works = training.step * workload.step_batches - steps.progress(draft), []
+    lag, works = training.step * workload.step_batches - steps.progress(draft.run, training), []
     turn = training.step % len(crews) if 0 < len(batches) < len(crews) else 0
     for first, crew in enumerate((crews[turn:] + crews[:turn])[: len(batches)]):
         job = UpdateJob(

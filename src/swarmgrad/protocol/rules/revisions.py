@@ -12,7 +12,7 @@ from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import Run
 
-KNOWN = 1
+KNOWN = 2
 """The latest revision that this release can follow."""
 
 

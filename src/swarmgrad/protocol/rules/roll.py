@@ -27,7 +27,7 @@ def add(state: State, member: Member, heard: int) -> PeerId:
     roll = state.roll
     roll.members.append(member)
     roll.keys = chain_of([member], roll.keys)
-    roll.profiles.append(Profile(address=member.address))
+    roll.profiles.append(Profile(address=member.address, revision=state.revision))
     roll.announced.append(0)
     roll.heard.append(heard)
     roll.voted.append(0)

@@ -1,5 +1,7 @@
 """How a step enters the ledger, with the published hash of the model that it starts from."""
 
+from msgspec.structs import replace
+
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import evidence, queue, tallies
 from swarmgrad.protocol.rules.draft import Draft
@@ -7,6 +9,7 @@ from swarmgrad.protocol.rules.state import Training
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import StepRecord
 from swarmgrad.protocol.types.entries import Model, Publication, Result, Step
+from swarmgrad.protocol.types.jobs import Plan
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import Run
 
@@ -15,12 +18,23 @@ def checkpoint_is_due(run: Run, step: int) -> bool:
     return step > run.start and (step - run.start) % run.rules.checkpoint_steps == 0
 
 
-def progress(draft: Draft) -> int:
+def progress(run: Run, training: Training) -> int:
     """How far the optimizer's schedule has come, in batches. In a run by batches a short step counts less."""
-    training, workload = draft.state.training, draft.rules.workload
+    workload = run.rules.workload
     if workload.total_batches:
-        return draft.run.epochs_since * workload.step_batches + training.queue.counted
+        return run.epochs_since * workload.step_batches + training.queue.counted
     return training.step * workload.step_batches
+
+
+def record_of(draft: Draft, plan: Plan, roots: tuple[bytes, ...]) -> StepRecord:
+    """That of the next step, if it has this plan and these slices."""
+    training, workload, batches = draft.state.training, draft.rules.workload, len(plan.batches)
+    record = StepRecord(
+        training.step + 1, roots, batches, workload.step_batches, progress(draft.run, training)
+    )
+    if draft.state.revision < 2:
+        return record
+    return replace(record, stride=batches if workload.total_batches else record.divisor, planned=plan.divisor)
 
 
 def oldest_needed(view: View, step: int) -> int:
@@ -49,9 +63,8 @@ def enter(draft: Draft, step: Step) -> None:
     for name, root in zip(names, roots, strict=True):
         evidence.settle(draft, attempt, name, root)
     attempt.phase = "stepped"
-    before = progress(draft)
+    training.last_step = record_of(draft, plan, roots)
     training.step += 1
-    training.last_step = StepRecord(training.step, roots, len(plan.batches), plan.divisor, before)
     queue.count(training, plan.batches)
     credit, counted = draft.state.workers.credit, {update.job for update in plan.updates}
     for work in attempt.works:

@@ -37,8 +37,21 @@ def _fix_plan(draft: Draft, attempt: Try) -> None:
     updates = tuple(
         Update(work.job, work.certified.value) for work in attempt.works if work.certified and _counts(work)
     )
-    attempt.plan = Plan(updates, attempt.columns, draft.rules.workload.step_batches)
+    attempt.plan = Plan(updates, attempt.columns, _divisor(draft, attempt))
     attempt.phase, attempt.closing = "exchange" if updates else "failed", None
+
+
+def _divisor(draft: Draft, attempt: Try) -> int:
+    """Gradients add up, but rounds are averaged, so a step of rounds counts only the crews that are there.
+
+    Attackers must not make the rounds that they like weigh more. So neither a failed crew nor the larger
+    crews after a failed try lower the divisor.
+    """
+    workload = draft.rules.workload
+    if draft.state.revision < 2 or not draft.run.task.has_rounds:
+        return workload.step_batches
+    usual = attempt.ring.cut(set[PeerId]().union(*attempt.crews), attempt.least, draft.rules.slack)
+    return min(workload.step_batches, max(len(usual), len(attempt.crews)) * workload.job_batches)
 
 
 def conclude(draft: Draft) -> bool:

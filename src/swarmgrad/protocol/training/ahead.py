@@ -51,7 +51,7 @@ class Ahead:
     def begin(self, stage: "Stage", plan: Plan, slices: Sequence[Blob]) -> None:
         """Call this once my model is at the step before the plan's."""
         ctx, draft, roots = self._ctx, stage.view.draft(), tuple(blob.digest for blob in slices)
-        step = StepRecord(stage.view.step + 1, roots, len(plan.batches), plan.divisor, steps.progress(draft))
+        step = steps.record_of(draft, plan, roots)
         queue.count(draft.state.training, plan.batches)
         work = next((work for work in dealing.foresee(draft, 1) if ctx.me in work.crew), None)
         self._forget()

@@ -4,8 +4,9 @@ from functools import lru_cache
 from typing import Annotated
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
+from swarmgrad.numeric.rates import FULL_STEP, StepSize
 from swarmgrad.protocol.types.commits import Certificate
 from swarmgrad.protocol.types.entries import Entry, Model, Publication, Step
 from swarmgrad.protocol.types.records import (
@@ -32,6 +33,22 @@ class StepRecord(Struct, frozen=True):
     divisor: int
     progress: int
     """How far the optimizer's schedule had come before this step, in batches. A step has `divisor`."""
+    stride: int | UnsetType = UNSET
+    """How far this step moves it. Steps of revision 1 lack this field and the next."""
+    planned: int | UnsetType = UNSET
+    """The divisor of its plan. Only that of rounds can be under the batches of a full step."""
+
+    @property
+    def weights(self) -> tuple[int, ...]:
+        """The fields that its `Step` entry lacks."""
+        fields = self.batches, self.divisor, self.progress, self.stride, self.planned
+        return tuple(field for field in fields if field is not UNSET)
+
+    @property
+    def size(self) -> StepSize:
+        if self.stride is UNSET or self.planned is UNSET:
+            return FULL_STEP
+        return StepSize(self.batches / self.planned, self.stride / self.divisor)
 
     @property
     def position(self) -> float:
@@ -45,14 +62,6 @@ class StepRecord(Struct, frozen=True):
 
     def figures(self, me: PeerId | None) -> dict[str, float | None]:
         return {"batches": self.batches}
-
-
-class Weights(Record, frozen=True):
-    """The fields of a `StepRecord` that its `Step` entry lacks."""
-
-    batches: Count
-    divisor: Count
-    progress: Count
 
 
 class Seal(Record, frozen=True):
@@ -69,7 +78,7 @@ class Seal(Record, frozen=True):
     keys: Digest
     """A chain of hashes over the keys of all those members, in order."""
     step: Count
-    weights: Weights | None
+    weights: Annotated[tuple[Count, ...], Meta(min_length=3, max_length=5)] | None
     """Those of the step in this block, so that a peer can apply it without the state."""
     state: Digest
 
@@ -103,7 +112,7 @@ class Block(Record, frozen=True):
         if step is None or (weights := self.seal.weights) is None:
             return None
         roots = tuple(each.root for each in step.slices)
-        return StepRecord(self.step, roots, weights.batches, weights.divisor, weights.progress)
+        return StepRecord(self.step, roots, *weights)
 
     @property
     def model(self) -> Model | None:

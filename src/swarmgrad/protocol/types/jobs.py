@@ -33,7 +33,7 @@ class Plan(Record, frozen=True):
     updates: tuple[Update, ...]
     columns: int
     divisor: int
-    """The batches of a full step. Each update weighs as many parts of it as it has batches."""
+    """Usually the batches of a full step. Each update weighs as many parts of it as it has batches."""
 
     @property
     def batches(self) -> list[int]:

@@ -1,0 +1,40 @@
+# What a step does when it is not full
+
+The code is `numeric/rates.py`, `numeric/model.py` and `_divisor` in `protocol/rules/tries.py`. It holds from revision 2.
+
+## The problem
+
+A step's sum is divided by B however many batches it has, so that every batch has one weight. Revision 1 then ran the optimizer as for a full step. With a share s of the batches, SGD's weight decay and clipping length were in effect 1/s times too large, the moving average forgot 1/s times too quickly, and Adam took 1/s times as many steps of full size. A round was divided by crews that had never come. See [the bug](bugs/short-steps-change-the-optimizer.md).
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Divide by the batches that are there | Batches would have unequal weights, which attackers can [steer by](steering.md). A run by epochs would also travel 1/s times too far |
+| Keep a sum until B batches have come | It would be exact, but adds a vector to the memory and to every checkpoint. It was not built |
+| Let a crew take any number of batches | After failed tries, one crew would take a thousand batches. It is now the default for scripts alone, whose step one machine computes anyway |
+| **Shrink the settings with the step** | Chosen. It needs no state and no change to the kernels, and a full step keeps its bytes |
+
+Clipping and coupled decay shrink by s. In a run by batches the step is s of a step in time, so the average's share shrinks by s. Adam cancels the size of the gradient, but its noise is 1/√s times as large. So its rate and epsilon shrink by √s, and the decoupled decay by s. A run by steps keeps Adam's rate, since each step there is a whole one, and is then AdamW with a smaller batch.
+
+Rounds are averaged, so their divisor is the number of crews that the try's members could form without spares. It is fixed before any result is known. A crew that fails, and the larger crews after a failed try, still shorten the step. Members that rest lower the divisor, and so raise the weight of the other rounds. That is the price: rounds of different steps can have different weights.
+
+## Measured
+
+`tests/parity/test_short_steps.py` compares the export of a simulated swarm with PyTorch's full steps. Its steps have a quarter to three quarters of their batches, and it has a restart and an amendment. Cells give the distance as a share of the weights' length, for two seeds.
+
+| Recipe | Revision 1 | Revision 2 |
+|---|---|---|
+| SGD with weight decay | 0.15, 0.60 | 0.001, 0.003 |
+| SGD with clipping | 0.91, 2.36 | 0.0001, 0.001 |
+| SGD with a moving average | 0.10, 0.52 | 0.003, 0.010 |
+| AdamW, noisy | 0.17, 0.25 | 0.08, 0.10 |
+| Adam with decay, noisy | 0.25, 0.50 | 0.06, 0.12 |
+
+Two real members reached a loss of 2.11 in 20 rounds whether 2 or 40 were expected. Before, the second run reached 2.29.
+
+## What it does not give
+
+- A smaller batch has a longer gradient, so clipping bites harder. A real script with half steps and constant clipping travelled 0.238, against 0.262 alone and 0.470 before. The aggregate cannot tell noise from signal, so we kept the safer length. That is why a script's crews now fill its steps by default.
+- The root is right where noise dominates the gradient. Where it does not, Adam travels up to 1/√s times too far in an epoch, against 1/s before.
+- Momentum and beta2 still count steps. Muon follows Adam's rule, and that was not measured.
