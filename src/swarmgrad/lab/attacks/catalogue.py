@@ -56,6 +56,11 @@ SINGLE: dict[str, type[Attack]] = {
     "lurk": network.Lurk,
     "silent": network.Silent,
 }
+APART: dict[str, type[Attack]] = {
+    "stonewall": exchange.Stonewall,
+    "stretch": exchange.Stretch,
+}
+"""These need many steps in a row or a swarm of their own, so `mixed` and `unpunishable` do not deal them."""
 HEIRS = {
     **dict.fromkeys(("bad-tile", "garbage", "hoard", "decoy"), "bad-slice"),
     **dict.fromkeys(("frame", "echo"), "cry-wolf"),
@@ -108,4 +113,4 @@ class Unpunishable(Mixed):
         return self.hand[self.ctx.view.step // self.turn % len(self.hand)]
 
 
-BUILT_IN = SINGLE | {"mixed": Mixed, "unpunishable": Unpunishable}
+BUILT_IN = SINGLE | APART | {"mixed": Mixed, "unpunishable": Unpunishable}
