@@ -127,7 +127,7 @@ def test_an_odd_commit_or_block_is_refused_or_is_small():
                     data = ledger.build(
                         view, block.round, block.parent_certificate, block.seconds, block.entries
                     )
-                    odd, after = replace(odd, block=data), ledger.apply(view, data)
+                    odd, after = replace(commit, block=data), ledger.apply(view, data)
                 else:
                     after = ledger.apply(view, odd.block) if path[0] == "block" else ledger.accept(view, odd)
                 taken += after.leader(0) in after.voters

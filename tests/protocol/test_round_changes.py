@@ -144,7 +144,20 @@ def test_a_false_sum_does_not_displace_a_smaller_true_one_and_no_vote_counts_twi
 
     assert not add(1, [1], named=range(5))
     assert not add(2, range(4)) and not add(3, range(2, 5)) and not add(10, [10])
-    assert ctx.forgers == {1}
+    assert set(ctx.forgers) == {1}
     certificate = add(11, [11])
     assert bitmap.unpack(certificate.signers) == [0, 1, 2, 3, 10, 11]
     assert ctx.view.certificates.verify_bls([0, 1, 2, 3, 10, 11], message, certificate.signature)
+
+
+@pytest.mark.parametrize("peers", [4, 7])
+def test_a_quorum_leaves_a_dead_leaders_round_although_each_voter_takes_all_others_for_gone(peers):
+    swarm = WatchedSwarm(peers, gradient=3)
+    swarm.advance(3)
+    swarm.wait(1)
+    view = swarm.view
+    swarm.crash(swarm.hosts[view.leader(0)], power=True)
+    for peer in (host.peer for host in swarm.hosts if host.peer):
+        others = view.voters - {peer.ctx.me}
+        peer._carryover.missed_turns.update(dict.fromkeys(others, (view.height, view.state.clock)))
+    swarm.advance(2, seconds=90)

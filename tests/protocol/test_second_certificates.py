@@ -48,7 +48,7 @@ def test_a_second_certificate_spoils_no_slice_and_sets_no_honest_members_against
 
     assert swarm.run(steps=3, seconds=60).training.step == STEP + 3
     assert {event.member for event in swarm.events if isinstance(event, Conviction)} <= {faulty}
-    assert not any(member.ctx.forgers for member in swarm.members)
+    assert not any(set(member.ctx.forgers) for member in swarm.members)
 
 
 def test_no_input_is_kept_for_a_job_that_the_ledger_shows_as_missing():

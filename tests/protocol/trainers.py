@@ -16,6 +16,7 @@ from swarmgrad.protocol import effects, petitions
 from swarmgrad.protocol.consensus.pool import Pool
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import ModelState, SaveBlobs
+from swarmgrad.protocol.forgers import Forgers
 from swarmgrad.protocol.options import Options
 from swarmgrad.protocol.rules import clock
 from swarmgrad.protocol.training import jobs
@@ -230,7 +231,7 @@ class Trainers(Bench):
             other.act(other.trainer.link_changed, member)
 
     def _new_pool(self):
-        self._pool = Pool(SimpleNamespace(view=self.view, forgers=set()), self.view)
+        self._pool = Pool(SimpleNamespace(view=self.view, forgers=Forgers(), now=0), self.view)
         self.at(max(self.now, self._ticked_at + clock.MIN_TICK_SECONDS), self._propose, self.view)
 
     def hear(self, sender, view, entries, endorsed):

@@ -27,6 +27,7 @@ from swarmgrad.protocol.effects import (
     Stop,
     Urgency,
 )
+from swarmgrad.protocol.forgers import Forgers
 from swarmgrad.protocol.lifecycle import Course, Lifecycle, Owed, Turn, Wait
 from swarmgrad.protocol.line_speed import FALL, LineSpeed
 from swarmgrad.protocol.options import Options
@@ -73,8 +74,8 @@ class Core:
         self.effects: list[Effect] = []
         self.loopback: deque[tuple[Record, Blob | None]] = deque()
         self.random = random.Random(derive("choices", options.secret))
-        self.pace = Pace()
-        self.line_speed = LineSpeed()
+        self.pace = Pace(lambda: self.hostile_links)
+        self.line_speed = LineSpeed(lambda: self.hostile_links)
         self.sources: set[PeerId] = set()
         """Those whom I have asked for a blob."""
         self.membership = OwnMembership(self)
@@ -94,7 +95,7 @@ class Core:
         self.held_after: int | None = None
         """The last block on my full disk, while the rest may be only in memory. I cast no vote meanwhile."""
         self.detector = FailureDetector()
-        self.forgers: set[PeerId] = set()
+        self.forgers = Forgers()
         self.nonce = derive("nonce", options.secret)[:8]
         self.timers: list[tuple[float, int, Scope, Callable[[], None]]] = []
         self._order = itertools.count()
@@ -139,6 +140,11 @@ class Core:
     def member_links(self) -> set[PeerId]:
         """Strangers are free, and could outnumber the peers that will answer."""
         return {peer for peer in self.links if peer >= 0} or self.links
+
+    @property
+    def hostile_links(self) -> int:
+        """For judging times only, I take under half of my links to be hostile."""
+        return min(self.view.hostile, max(0, len(self.links) - 1) // 2)
 
     @property
     def step_seconds(self) -> float:

@@ -1,7 +1,9 @@
 """How long a byte takes on the swarm's lines now, so that no wait ends before its bytes can have come."""
 
+from collections.abc import Callable
 from statistics import median_low
 
+from swarmgrad.protocol.pace import SLOW_SECONDS_PER_BYTE, bounded
 from swarmgrad.protocol.types.run import PeerId
 
 FEWEST_VOICES = 2
@@ -16,7 +18,8 @@ class LineSpeed:
     unless my own uplink is slower too, and then it is no more than their median.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, hostile: Callable[[], int]) -> None:
+        self._hostile = hostile
         self.own = 0.0
         """It is 0 while my host has neither a cap nor a measure."""
         self._own_before = 0.0
@@ -55,7 +58,8 @@ class LineSpeed:
                 # A peer that owns no tile hears nothing for half of a step.
                 fallen = self.own if self.own > FALL * self._own_before else 0
                 most = max(median_low(voices), median_low(self._fresh.values() or [fallen]))
-                self._figure = max(voices[(len(voices) - 1) // 4], min(self.own, most))
+                figure = max(voices[(len(voices) - 1) // 4], min(self.own, most))
+                self._figure = bounded(figure, max(self.own, SLOW_SECONDS_PER_BYTE), voices, self._hostile())
             else:
                 self._figure = self.own
         return self._figure

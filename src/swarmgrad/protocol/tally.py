@@ -37,7 +37,7 @@ class Tally:
         """Whether the author's vote, or else its sum of these voters' votes, would be news."""
         known = self._parts.get(_slot(author, summed))
         news = known is None or len(summed) > len(known.voters)
-        return news and not self.certificate and author not in self._ctx.forgers
+        return news and not self.certificate and not self._ctx.forgers.is_ignored(author, self._ctx.now)
 
     def add(
         self, author: PeerId, signature: bytes, summed: frozenset[PeerId] = frozenset()
@@ -45,11 +45,13 @@ class Tally:
         """The certificate, if this part completes it. The caller has authenticated the author."""
         if not self.wants(author, summed):
             return None
+        ctx, part = self._ctx, _Part(author, summed or frozenset([author]), signature)
         # Parsing each signature as it comes keeps that work off the critical path of the last one.
-        if self._ctx.view.verifier.bls_combine([signature]) is None:
-            self._ctx.forgers.add(author)
+        is_doubted = ctx.forgers.is_doubted(author, ctx.now)
+        if not (self._combine([part]) if is_doubted else ctx.view.verifier.bls_combine([signature])):
+            self._blame(author)
             return None
-        part = self._parts[_slot(author, summed)] = _Part(author, summed or frozenset([author]), signature)
+        self._parts[_slot(author, summed)] = part
         self.voters |= part.voters
         self.certificate = self._certify(self._enough)
         return self.certificate
@@ -70,7 +72,12 @@ class Tally:
                 break
             if combined := self._combine(parts):
                 return Certificate(self._round, bitmap.pack(covered), combined)
-            self._weed(parts)
+            if not (forgers := {part.author for part in self._false_parts(parts)}):
+                # The signatures cancel each other, so all are of liars. Any further one makes the sum valid.
+                break
+            for forger in sorted(forgers):
+                self._blame(forger)
+            self._parts = {key: part for key, part in self._parts.items() if part.author not in forgers}
             self.voters = set[PeerId]().union(*(part.voters for part in self._parts.values()))
         return None
 
@@ -81,12 +88,15 @@ class Tally:
             combined if combined and view.certificates.verify_bls(voters, self._message, combined) else None
         )
 
-    def _weed(self, parts: list[_Part]) -> None:
-        """Drop at least one bad part from a group whose sum is bad."""
+    def _false_parts(self, parts: list[_Part]) -> list[_Part]:
+        """Of a group whose sum is bad, parts that are bad by themselves."""
         if len(parts) == 1:
-            self._ctx.forgers.add(forger := parts[0].author)
-            self._parts = {key: part for key, part in self._parts.items() if part.author != forger}
-            return
+            return parts
         halves = parts[: len(parts) // 2], parts[len(parts) // 2 :]
-        for half in [half for half in halves if not self._combine(half)] or halves:
-            self._weed(half)
+        return [part for half in halves if not self._combine(half) for part in self._false_parts(half)]
+
+    def _blame(self, author: PeerId) -> None:
+        ctx = self._ctx
+        if not ctx.forgers.is_doubted(author, ctx.now):
+            ctx.note("false_signature", peer=author)
+        ctx.forgers.add(author, ctx.now)

@@ -89,9 +89,14 @@ class Pacemaker:
         """Each repeat goes to the leader of a later round, until one of them is there to add up the votes."""
         ctx, view = self._ctx, self._view
         first = max(self.turn + 1, self._answering)
-        turns = range(first, first + len(view.voters))
-        self.turn = next((turn for turn in turns if not self._is_gone(view.leader(turn))), turns[0])
-        if not self._agreement.candidate and (leader := view.leader(self._round)) != ctx.me:
+        # Those whom I take for gone are passed over only once, since they may all be back.
+        turns = range(first, self._round + len(view.voters))
+        self.turn = next((turn for turn in turns if not self._is_gone(view.leader(turn))), first)
+        if (
+            self.has_run_out
+            and not self._agreement.candidate
+            and (leader := view.leader(self._round)) != ctx.me
+        ):
             self._missed_turns.setdefault(leader, (view.height, view.state.clock))
         collector = view.leader(self.turn)
 

@@ -184,9 +184,12 @@ class Rivals:
 
     def _hear_dissent(self, peer: PeerId, height: int) -> None:
         ctx, view = self._ctx, self._ctx.view
-        hostile = max(view.hostile, roll.hostile(view.rules, view.state.roll.census))
+        census = view.state.roll.census
+        hostile = max(view.hostile, roll.hostile(view.rules, census))
+        # Only among the present census are the hostile so few.
+        self._dissenters &= census.members
         was_reported = len(self._dissenters) > hostile
-        self._dissenters.add(peer)
+        self._dissenters |= census.members & {peer}
         if len(self._dissenters) > hostile and not (was_reported or self._reported):
             peers = sorted(self._dissenters)
             reason = f"{name_peers(peers)} showed a second ledger, with another block {height:,}"

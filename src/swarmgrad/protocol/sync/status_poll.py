@@ -9,6 +9,7 @@ from statistics import median
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.routes import MIN_RELAYS
 from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.pace import bounded
 from swarmgrad.protocol.rules import clock
 from swarmgrad.protocol.types.net_messages import Routed
 from swarmgrad.protocol.types.records import Signed
@@ -169,13 +170,14 @@ class StatusPoll:
         told = [said.step_seconds for peer, said in self.latest.items() if peer in ctx.view.voters]
         mostly_honest = len(told) > max(1, 2 * ctx.view.hostile)
         if mostly_honest and not ctx.pace.typical("step", 0) and (seconds := median(told)) > 0:
-            ctx.pace.record("step", seconds)
+            ctx.pace.adopt("step", seconds)
 
     def is_overdue(self, seconds: float) -> bool:
         """Whether that is unusually long for a block, by the ledger's pace and that of my neighbours."""
-        told = [said.step_seconds for peer, said in self.latest.items() if peer in self._ctx.links]
-        least = 0 if self._ctx.view.crews else clock.MIN_TICK_SECONDS
-        return seconds > STUCK_SECONDS + 3 * max(least, median(told or [0]))
+        ctx = self._ctx
+        told = [said.step_seconds for peer, said in self.latest.items() if peer in ctx.links]
+        usual = bounded(median(told or [0]), ctx.step_seconds, told, ctx.hostile_links)
+        return seconds > STUCK_SECONDS + 3 * max(usual, 0 if ctx.view.crews else clock.MIN_TICK_SECONDS)
 
     @property
     def unsaved(self) -> set[PeerId]:

@@ -164,7 +164,7 @@ class Sync:
 
     def answered(self, peer: PeerId) -> None:
         if peer == self._waiting:
-            self._ctx.pace.record("sync", self._ctx.now - self._asked_at)
+            self._ctx.pace.record("sync", self._ctx.now - self._asked_at, peer)
             self._ctx.detector.answered(peer, "sync", late=True)
             self._pursue()
 

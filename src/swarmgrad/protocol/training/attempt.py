@@ -18,6 +18,8 @@ from swarmgrad.protocol.types.run import PeerId
 class Attempt:
     def __init__(self, stage: Stage) -> None:
         stage.mark("opened")
+        # The ring draws my neighbours at random, so hardly ever a third of them are hostile.
+        stage.timing.hostile = min(stage.view.hostile, len(stage.neighbours) // 3)
         self.stage, self._exchange = stage, Exchange(stage)
         places = (at for at, work in enumerate(stage.attempt.works) if stage.ctx.me in work.crew)
         place = next(places, None)

@@ -129,6 +129,11 @@ class CrewJob:
         """All of us have signed, but not one root. The ledger need not wait for the deadline to hear that."""
         return len(self._roots) == len(self._work.crew) and len(set(self._roots.values())) > 1
 
+    @property
+    def _is_urgent(self) -> bool:
+        """Whether the plan may be fixed without a certificate. A quorum's deadline can come before mine."""
+        return self._is_overdue or self._is_split or self._stage.attempt.closing is not None
+
     def _take_turn(self, certificate: Tally) -> None:
         self._certificate = certificate
         self._stage.host.changed()
@@ -145,11 +150,7 @@ class CrewJob:
     def _own_share(self) -> list[Tally]:
         """After the deadline the ledger must show my share, or I would get a miss. Later it earns credit."""
         work, mine, me = self._work, self._mine, self._stage.ctx.me
-        if (
-            not mine
-            or not (self._is_overdue or self._is_split or work.certified)
-            or me in tallies.signers_of(work, mine.result)
-        ):
+        if not mine or not (self._is_urgent or work.certified) or me in tallies.signers_of(work, mine.result):
             return []
         # One speaks for all who were too late for the certificate. Its fuller tally is also a cheaper seed.
         late = sorted(self.shares.signers(mine.result) - tallies.signers_of(work, mine.result))
@@ -163,10 +164,7 @@ class CrewJob:
     def _rival_shares(self) -> list[Tally]:
         """A liar may show its root only to its mates. The ledger holds a trial only if it has both roots."""
         work, mine = self._work, self._mine
-        if (
-            not (mine and mine.result.kind == "root" and (self._is_overdue or self._is_split))
-            or work.certified
-        ):
+        if not (mine and mine.result.kind == "root" and self._is_urgent) or work.certified:
             return []
         known = tallies.has_signed(work)
         rivals = self.shares.other_roots(mine.result.value)

@@ -5,7 +5,7 @@ Members state their own speeds. One that keeps breaking its word counts as slow,
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from swarmgrad.protocol.detector import TIMEOUT_POINTS
@@ -28,6 +28,8 @@ class _Source:
     free_at: float
     """When its uplink will have sent what is ahead of my next order, as far as I know."""
     part_seconds: float
+    promised: dict[Part, float] = field(default_factory=dict)
+    """What it has answered to my orders. A later offer cannot make those parts come sooner."""
 
 
 @dataclass
@@ -73,7 +75,7 @@ class Intake:
         stage, ctx, asks = self._stage, self._stage.ctx, dict[PeerId, list[Part]]()
         for part in filter(self._needs, parts):
             order = self._orders.get(part)
-            if order is None or order.due + self._penalty(order.source) > ctx.now + stage.timing.wait / 2:
+            if order is None or order.due + self._doubt(order.source) > ctx.now + stage.timing.wait / 2:
                 makers = [
                     p for p in self._makers(part) if p != ctx.me and p not in self._failed.get(part, ())
                 ]
@@ -94,7 +96,8 @@ class Intake:
         stage, asked = self._stage, self._asked.get(sender, ())
         # Honest members offer a stranger only what it has asked for.
         parts = [p for p in offer.parts if (sender in stage.neighbours or p in asked) and stage.can_exist(p)]
-        self._sources[sender] = _Source(stage.ctx.now + offer.busy_ms / 1000, offer.part_ms / 1000)
+        source = self._sources.setdefault(sender, _Source(0, 0))
+        source.free_at, source.part_seconds = stage.ctx.now + offer.busy_ms / 1000, offer.part_ms / 1000
         self._offers[sender] += len(parts)
         if self._offers[sender] > MOST_OFFERED:
             return
@@ -107,7 +110,7 @@ class Intake:
         for part, ms in queued.times:
             if (order := self._orders.get(part)) and order.source == sender and not order.is_answered:
                 self._note_answer(order)
-                order.due = now + ms / 1000
+                order.due = self._sources[sender].promised[part] = now + ms / 1000
                 mine.append(part)
         if mine:
             self._sources[sender].free_at = max(self._orders[part].due for part in mine)
@@ -116,20 +119,23 @@ class Intake:
     def _note_answer(self, order: _Order) -> None:
         if not order.is_answered:
             order.is_answered = True
-            self._stage.timing.pace.record("round trip", self._stage.ctx.now - order.at)
+            self._stage.timing.pace.record("round trip", self._stage.ctx.now - order.at, order.source)
 
     def _penalty(self, peer: PeerId) -> float:
         """The seconds that I add to a member's word. One that was late only once is hardly doubted."""
         timeouts = self._stage.ctx.detector.silence(peer, "part") / TIMEOUT_POINTS
         return timeouts and timeouts**2 * self._stage.timing.wait / 6
 
-    def _due(self, peer: PeerId) -> float:
+    def _doubt(self, peer: PeerId) -> float:
+        """It counts only against other sources. In a deadline, each delay would buy a longer one."""
+        return self._penalty(peer) + self._stage.timing.slowness(peer)
+
+    def _due(self, peer: PeerId, part: Part) -> float:
         """When a part that I ordered now should be here. Through a relay, everything travels twice."""
         stage, source = self._stage, self._sources[peer]
         hops = 1 if peer in stage.ctx.links else 2
-        return (
-            max(source.free_at, stage.ctx.now + hops * stage.timing.round_trip) + hops * source.part_seconds
-        )
+        begun = max(source.free_at, stage.ctx.now + hops * stage.timing.round_trip)
+        return max(begun + hops * source.part_seconds, source.promised.get(part, 0))
 
     def review(self, parts: Iterable[Part]) -> None:
         """Order those of these parts that I need from the best of their offers, if that gains enough."""
@@ -142,10 +148,9 @@ class Intake:
             # Only an order that is lost or far off goes back to a source, or it could go to and fro.
             is_near = old and old.due < stage.ctx.now + stage.timing.wait
             offerers = stage.offered_by[part] - (taken if is_near else self._failed.get(part, set()))
-            due, best = min(((self._due(p) + self._penalty(p), p) for p in offerers), default=(0, None))
-            if best is None or (
-                old and (best == old.source or due + gain >= old.due + self._penalty(old.source))
-            ):
+            others = (peer for peer in offerers if not (old and peer == old.source))
+            due, best = min(((self._due(p, part) + self._doubt(p), p) for p in others), default=(0, None))
+            if best is None or (old and due + gain >= old.due + self._doubt(old.source)):
                 continue
             if old and not self._penalty(old.source):
                 drops.setdefault(old.source, []).append(part)
@@ -157,7 +162,7 @@ class Intake:
 
     def _order(self, part: Part, peer: PeerId) -> None:
         stage, ctx = self._stage, self._stage.ctx
-        order = self._orders[part] = _Order(peer, ctx.now, self._due(peer))
+        order = self._orders[part] = _Order(peer, ctx.now, self._due(peer, part))
         self._sources[peer].free_at = (
             max(self._sources[peer].free_at, ctx.now) + self._sources[peer].part_seconds
         )
@@ -195,7 +200,7 @@ class Intake:
         stage.send([sender], Got(stage.number, part))
         if order and order.source == sender:
             self._note_answer(order)
-            stage.timing.pace.record("overrun", max(0, stage.ctx.now - order.due))
+            stage.timing.pace.record("overrun", max(0, stage.ctx.now - order.due), sender)
         if (part, sender) in self._delivered:
             return False
         self._delivered.add((part, sender))

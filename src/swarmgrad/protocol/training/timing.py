@@ -8,6 +8,7 @@ from statistics import median_low
 from swarmgrad.protocol.pace import Pace
 from swarmgrad.protocol.rules.state import Try
 from swarmgrad.protocol.training.uplink import Uplink
+from swarmgrad.protocol.types.run import PeerId
 
 JITTER_SECONDS = 0.5
 GUESSED_ROUND_TRIP_SECONDS = 0.2
@@ -25,11 +26,13 @@ class Timing:
     def __init__(self, vector_bytes: int, untimed_seconds: Callable[[], float]) -> None:
         """`untimed_seconds` is as in `Core`. It shows slow lines before their first blob has arrived."""
         self._untimed_seconds = untimed_seconds
-        self.pace = Pace()
+        self.hostile = 0
+        """The most of my neighbours that I take to be hostile."""
+        self.pace = Pace(lambda: self.hostile)
         self.setbacks = 0
         self.batch_ms = 0
         """What I state for a batch. It is 0 until I have timed one."""
-        self.uplink, self._vector_bytes = Uplink(), vector_bytes
+        self.uplink, self._vector_bytes = Uplink(self.pace), vector_bytes
         self._batch_seconds: deque[float] = deque(maxlen=5)
         self._job_batches = 1
         self._is_relayed: deque[bool] = deque([False], maxlen=RELAYED_TRIES)
@@ -38,12 +41,17 @@ class Timing:
     def round_trip(self) -> float:
         return self.pace.typical("round trip", GUESSED_ROUND_TRIP_SECONDS)
 
+    def slowness(self, peer: PeerId) -> float:
+        """How much later than usual this member has last answered and delivered."""
+        answer = self.pace.excess("round trip", GUESSED_ROUND_TRIP_SECONDS, peer)
+        return max(answer, self.pace.excess("overrun", 0, peer))
+
     @property
     def wait(self) -> float:
         """Ample for a column's inputs to arrive and be added up, once the plan is fixed."""
         usual = self.pace.typical("inputs", 0) + self.pace.typical("slice", 0)
         # Inputs begin to travel before the plan, so their times alone would hide how long the last ones take.
-        usual = max(usual, self._vector_bytes / self.uplink.rate, self._untimed_seconds() / 2)
+        usual = max(usual, self.uplink.seconds_for(self._vector_bytes), self._untimed_seconds() / 2)
         return (1.5 * usual + 2 * self.round_trip + JITTER_SECONDS) * (1 + self.setbacks)
 
     def for_jobs(self, attempt: Try) -> float:

@@ -7,11 +7,11 @@ receiver that confirms late or never cannot lower it.
 from collections import deque
 from dataclasses import dataclass
 
+from swarmgrad.protocol.pace import SLOW_SECONDS_PER_BYTE, Pace
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.training_messages import Part
 
 BACKLOG_SECONDS = 0.1
-FIRST_BYTES_PER_SECOND = 1e6
 RATE_SAMPLES = 32
 
 
@@ -25,13 +25,14 @@ class Flight:
 
 
 class Uplink:
-    def __init__(self) -> None:
+    def __init__(self, pace: Pace) -> None:
+        self._pace = pace
         self._flights: dict[tuple[PeerId, Part], Flight] = {}
         self._confirmed = self._under_way = 0
         self._delivered = 0
         """The blobs of this try that have been confirmed."""
         self._rates: deque[float] = deque(maxlen=RATE_SAMPLES)
-        self.rate = FIRST_BYTES_PER_SECOND
+        self.rate = 1 / SLOW_SECONDS_PER_BYTE
         self.free_at = 0.0
         """When all that I have sent should have left."""
         self.mute: set[PeerId] = set()
@@ -41,6 +42,10 @@ class Uplink:
     def is_clogged(self) -> bool:
         """Whether most blobs of this try are still unconfirmed. Attackers are too few to cause that."""
         return len(self._flights) > self._delivered
+
+    def seconds_for(self, size: int) -> float:
+        """For a deadline. All who have lately confirmed my blobs may be hostile."""
+        return size * self._pace.bound("upload", 1 / self.rate, SLOW_SECONDS_PER_BYTE)
 
     def has_room(self, round_trip: float, rate: float) -> bool:
         """It has while nothing is under way, however slow it is."""
@@ -70,6 +75,7 @@ class Uplink:
             self._delivered += 1
             if now > flight.since:
                 self._rates.append((self._confirmed - flight.confirmed_before) / (now - flight.since))
+                self._pace.record("upload", 1 / self._rates[-1], peer)
                 self.rate = max(self._rates)
             self.free_at = min(self.free_at, now + self._under_way / self.rate)
 
