@@ -39,8 +39,10 @@ def test_ballast_is_neither_kept_nor_passed_on():
     sent, victim = count_urgent_bytes(skirmish), skirmish.simulation.hosts[0].peer
 
     def weigh_queue(*_):
-        queue = victim._early._queues.get(7, ())
-        kept.append(sum(len(getattr(item.message, "block", b"")) for item in queue))
+        long = [
+            data for sender, _, data in victim._early._kept.items() if sender == 7 and len(data) > 1 << 16
+        ]
+        kept.append(sum(map(len, long)))
 
     skirmish.simulation.observers.append(weigh_queue)
     skirmish.run()

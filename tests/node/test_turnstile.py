@@ -24,3 +24,12 @@ async def test_turns_go_in_order_of_arrival_and_no_faster_than_the_share():
     await until(lambda: len(served) == 10)
     assert served == list(range(10))
     assert time.monotonic() - started > 9 * 0.1 / 0.5 - 1.01
+
+
+@on_uvloop
+async def test_a_link_with_cheap_records_goes_ahead_of_those_with_costly_ones():
+    turnstile, served = Turnstile(1), []
+    for name, cost_s in ("costly", 1), ("costly", 1), ("cheap", 0):
+        turnstile.wait(partial(served.append, name), cost_s)
+    await until(lambda: len(served) == 3)
+    assert served[0] == "cheap"

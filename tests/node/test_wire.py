@@ -79,7 +79,7 @@ class End:
             limits=lambda key: (2**20, 2**20),
             received=lambda key, header, blob: self.messages.append((header, blob)),
             turnstile=lambda link: Turnstile(1),
-            opened=Mock(),
+            holds=Mock(),
             seen_as=Mock(),
         )
         stream = Mock(is_closing=lambda: False, writelines=lambda parts: self.sent.extend(b"".join(parts)))

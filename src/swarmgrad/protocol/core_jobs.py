@@ -10,7 +10,7 @@ from swarmgrad.errors import DiskError
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import StepRecord
 from swarmgrad.protocol.types.commits import Certified, Commit
-from swarmgrad.protocol.types.records import Record
+from swarmgrad.protocol.types.records import MAX_COUNT, Record
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.protocol.types.sync_messages import Base, Trust
 
@@ -134,10 +134,13 @@ class SaveBase(Job[None]):
 
 
 @dataclass(frozen=True)
-class FindBase(Job[Base | None]):
+class FindBase(Job[Base | int | None]):
+    """It looks at a few states only. If older ones remain, it returns the `latest` to go on with."""
+
     queue = Queue.SERVE
     deferrable = foreign = True
     trust: Trust
+    latest: int = MAX_COUNT
 
 
 class HoldWrites(Job[None]):

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol import wire
 from swarmgrad.protocol.consensus.collector import Collector
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.data.loader import Loader
@@ -20,6 +21,7 @@ from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.types import net_messages as net
 from swarmgrad.protocol.types.records import Forged, Record
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.sync_messages import Status
 
 REPLIES_PER_BEAT = 40
 """The requests of one peer that I answer between two heartbeats."""
@@ -51,6 +53,14 @@ class Network:
         self._rejects = Quota(REJECTS_PER_BEAT)
         self.ignored: set[PeerId] = set()
         """The peers that have made me check a forgery since the last heartbeat."""
+
+    def listens(self, sender: PeerId, message: Record) -> bool:
+        """A type of message is for members alone, unless `wire` lists it for others."""
+        ctx = self._ctx
+        if sender >= 0:
+            return sender not in ctx.view.membership.banned or isinstance(message, Status)
+        is_guest = sender in ctx.admitted or sender in ctx.dialled
+        return isinstance(message, wire.FromGuest if is_guest else wire.FromStranger)
 
     def may_reply(self, sender: PeerId, author: PeerId | None = None) -> bool:
         """Charge one reply. What is relayed for a member, its `author`, has an account of its own."""

@@ -27,6 +27,14 @@ Sent = (
     | net.Whereabouts
 )
 """The statements that travel in `Signed`."""
+FromStranger = (
+    net.Apply | net.Refusal | net.CallBack | net.Want | net.Give | net.Lack
+    | sync.Status | sync.WantCommits | sync.Commits | sync.Pruned | sync.WantBase | sync.Base
+    | sync.Compare | sync.Rival
+)  # fmt: skip
+"""All that I read from a caller without a pass. It may be a member of a later ledger than mine."""
+FromGuest = FromStranger | Submit | Signed | Certified | sync.Locked | net.Parcel | net.Returned
+"""All that I read from any other peer that my ledger does not list."""
 _MESSAGE: msgpack.Decoder[Message] = msgpack.Decoder(Message)
 _SENT: msgpack.Decoder[Sent] = msgpack.Decoder(Sent)
 

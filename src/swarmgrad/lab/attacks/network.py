@@ -91,7 +91,7 @@ class LastMoment(Withholder):
         return []
 
 
-class _Persistent(Unprovable):
+class Persistent(Unprovable):
     """Acts on a timer for as long as the height lasts, so a stalled swarm gets no relief."""
 
     per_second: Annotated[float, Meta(gt=0, le=1000)] = 10
@@ -108,7 +108,7 @@ class _Persistent(Unprovable):
         raise NotImplementedError
 
 
-class Flood(_Persistent):
+class Flood(Persistent):
     """Sends what is dearest to refuse: certificates, votes and shares that fail only at the pairing."""
 
     size: Annotated[int, Meta(ge=1, le=1000)] = 8
@@ -129,7 +129,7 @@ class Flood(_Persistent):
                 self.send(victims, Certified(height, Phase.PRECOMMIT, subject, certificate, ctx.me))
 
 
-class Greedy(_Persistent):
+class Greedy(Persistent):
     """Asks everybody, without end, for the whole ledger, the checkpoint, the last step and every part."""
 
     def burst(self) -> None:
@@ -156,7 +156,7 @@ class Oversized(Unprovable):
         self.send(victims[2:], net.Routed(ctx.view.leader(0), Signed(ctx.me, ctx.nonce, junk, bytes(64))))
 
 
-class FalseHistory(_Persistent):
+class FalseHistory(Persistent):
     """Claims to be far ahead, and gives a peer that is catching up altered blocks and wrong bytes."""
 
     per_second: Annotated[float, Meta(gt=0, le=1000)] = 2

@@ -23,6 +23,7 @@ from swarmgrad.protocol.types.records import MAX_BLOCK_BYTES, encode
 from swarmgrad.protocol.types.sync_messages import MAX_COMMITS, Base
 
 SNAPSHOT_BLOCKS = 32
+SEARCHED_STATES = 4
 
 
 class Librarian:
@@ -77,9 +78,10 @@ class Librarian:
         return fingerprints.read(self._store, job.height)
 
     @perform.register
-    def _find_base(self, job: jobs.FindBase) -> Base | None:
+    def _find_base(self, job: jobs.FindBase) -> Base | int | None:
         store, links = self._store, handovers.read(self._store)
-        for height in [height for height in reversed(bases.heights(store)) if height >= job.trust.height]:
+        heights = [height for height in bases.heights(store) if job.trust.height <= height <= job.latest]
+        for height in reversed(heights[-SEARCHED_STATES:]):
             page = self._read_commits(jobs.ReadCommits(height))
             offer = Base(tuple(page), handovers=links)
             state = bases.state_at(store, height) if page and witnesses(job.trust, offer) else None
@@ -87,7 +89,7 @@ class Librarian:
                 first = self._history.first_block_for(state.training.checkpoint[0]) or 0
                 proof, pieces = page[: page.index(proofs[-1]) + 1], bases.pieces(store, height)
                 return Base(tuple(proof), tuple(pieces), first if first >= store.first() else 0, links)
-        return None
+        return max(heights[:-SEARCHED_STATES], default=None)
 
     @perform.register
     def _save_blobs(self, job: jobs.SaveBlobs) -> None:

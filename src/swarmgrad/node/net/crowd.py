@@ -5,7 +5,7 @@ A neighbour is wanted. A caller is still being greeted. A visitor is neither of 
 
 from collections.abc import Callable, Mapping
 
-from swarmgrad.node.net.frames import Farewell
+from swarmgrad.node.net.frames import Farewell, Lane
 from swarmgrad.node.net.link import Link
 from swarmgrad.node.net.turnstile import Turnstile
 
@@ -15,9 +15,12 @@ MAX_VISITOR_BYTES = 256 * 2**20
 MAX_ANSWER_BYTES = 256 * 2**20
 """Queued in the background of all links together, on top of room for four of the largest blobs."""
 MAX_UNASKED_BYTES = 64 * 2**20
-"""Half received on all the links that we do not want, on top of room for four of the largest blobs."""
+"""Unread or half read on all the links that we do not want, on top of room for four of the largest blobs."""
+MAX_UNSENT_BYTES = 128 * 2**20
+"""Of the urgent messages that are queued on all links together. One that goes to many counts once."""
 CALLER_SHARE, VISITOR_SHARE, DISTANT_MEMBER_SHARE = 0.2, 0.2, 0.4
-"""Of one processor, for each kind of link that we have not asked for."""
+"""Of one processor, for each kind of link that we have not asked for. Applicants, watchers and those without
+a pass each have the visitors' share."""
 NEIGHBOURS_SHARE, BUSY_NEIGHBOURS_SHARE = 0.5, 0.25
 """The first is split evenly among all neighbours, and the second among those that need more."""
 NEIGHBOUR_BURST_S = 4.0
@@ -33,10 +36,14 @@ class Crowd:
         is_wanted: Callable[[bytes], bool],
         is_member: Callable[[bytes], bool],
         limits: Callable[[bytes], tuple[int, int]],
+        is_applicant: Callable[[bytes], bool] = lambda _: False,
+        is_watcher: Callable[[bytes], bool] = lambda _: False,
     ) -> None:
         """`links` is the transport's own table, oldest first."""
         self._links, self._is_wanted, self._is_member, self._limits = links, is_wanted, is_member, limits
+        self._is_applicant, self._is_watcher = is_applicant, is_watcher
         self._caller_turns, self._visitor_turns = Turnstile(CALLER_SHARE), Turnstile(VISITOR_SHARE)
+        self._applicant_turns, self._watcher_turns = Turnstile(VISITOR_SHARE), Turnstile(VISITOR_SHARE)
         self._member_turns = Turnstile(DISTANT_MEMBER_SHARE)
         self._neighbour_turns: dict[bytes, Turnstile] = {}
         self._neighbour_share = BUSY_NEIGHBOURS_SHARE
@@ -51,7 +58,11 @@ class Crowd:
             if link.key not in self._neighbour_turns:
                 self._neighbour_turns[link.key] = Turnstile(self._neighbour_share, NEIGHBOUR_BURST_S)
             return self._neighbour_turns[link.key]
-        return self._member_turns if self._is_member(link.key) else self._visitor_turns
+        if self._is_member(link.key):
+            return self._member_turns
+        if self._is_applicant(link.key):
+            return self._applicant_turns
+        return self._watcher_turns if self._is_watcher(link.key) else self._visitor_turns
 
     def share_out(self) -> None:
         """Call each second. A debt outlasts its link."""
@@ -70,40 +81,56 @@ class Crowd:
     def served(self, link: Link, blob_bytes: int) -> None:
         self.turnstile(link).charge(blob_bytes * _SERVING_S_PER_BYTE)
 
-    def opened(self, link: Link) -> None:
-        """A large message has begun to arrive. If there is no room, those that hold the most go."""
+    def holds(self, link: Link) -> None:
+        """A large message or record has begun to arrive. If there is no room, those that hold the most go."""
         if link.wanted:
             return
-        held = {other: other.inbox.open_bytes for other in self._links.values() if other.inbox.unfinished}
-        unasked = sorted((other for other in held if not other.wanted), key=held.__getitem__)
+        held = {other: other.held_bytes for other in self._links.values() if not other.wanted}
+        if sum(held.values()) <= MAX_UNASKED_BYTES:
+            return
+        unasked = sorted(filter(held.__getitem__, held), key=held.__getitem__)
         room = MAX_UNASKED_BYTES + 4 * max(self._limits(other.key)[1] for other in (link, *unasked))
         for other in unasked:
             room -= held[other]
             if room < 0:
                 other.dismiss(Farewell.CROWDED)
 
-    def make_room_for_visitor(self, sockets: int, is_applicant: Callable[[bytes], bool]) -> None:
+    def make_room_for_visitor(self, sockets: int) -> None:
         """The oldest goes, but applicants keep up to half of the places.
 
         The other half gives a new visitor the time to show its pass.
         """
         if len(self._links) >= (most := min(MAX_VISITORS, sockets)):
             visitors = [link for key, link in self._links.items() if self.is_visitor(key)]
-            kept = set([link for link in visitors if is_applicant(link.key)][: most // 2])
+            kept = set([link for link in visitors if self._is_applicant(link.key)][: most // 2])
             others = [link for link in visitors if link not in kept]
             for link in others[: max(0, len(visitors) + 1 - most)]:
                 link.dismiss(Farewell.CROWDED)
 
     def shed_answers(self, largest_blob_bytes: int) -> None:
-        """The longest queues lose their last answers, and whoever still wants one asks again."""
-        outboxes = [link.outbox for link in self._links.values() if link.outbox.lasting_bytes]
-        excess = sum(outbox.lasting_bytes for outbox in outboxes) - MAX_ANSWER_BYTES - 4 * largest_blob_bytes
+        """The longest queues lose their last messages, and whoever still wants one asks again."""
+        outboxes = [link.outbox for link in self._links.values() if link.outbox.background_bytes]
+        queued = sum(outbox.background_bytes for outbox in outboxes)
+        excess = queued - MAX_ANSWER_BYTES - 4 * largest_blob_bytes
         while excess > 0 and outboxes:
-            longest = max(outboxes, key=lambda outbox: outbox.lasting_bytes)
+            longest = max(outboxes, key=lambda outbox: outbox.background_bytes)
             if size := longest.shed():
                 excess -= size
             else:
                 outboxes.remove(longest)
+
+    def shed_idle_readers(self, drop: Callable[[bytes], None]) -> None:
+        """Call each second. Liars may have me queue answers and each other's messages, and read none."""
+        queued = {key: link.outbox.queued_bytes[Lane.CONTROL] for key, link in self._links.items()}
+        if sum(queued.values()) > MAX_UNSENT_BYTES:
+            seen: dict[int, int] = {}
+            room = MAX_UNSENT_BYTES
+            for key in sorted(queued, key=queued.__getitem__):
+                messages = self._links[key].outbox.queues[Lane.CONTROL]
+                new = {id(each.header): each.size for each in messages if id(each.header) not in seen}
+                seen |= new
+                if (room := room - sum(new.values())) < 0:
+                    drop(key)
 
     def shed_visitor(self, blob_bytes: int, drop: Callable[[bytes], None]) -> None:
         """Drop the visitor with the longest queue, if all their queues together are over the limit."""

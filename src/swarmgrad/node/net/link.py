@@ -71,8 +71,8 @@ class Hub:
     received: Callable[[bytes, bytes, Blob | None], None]
     turnstile: Callable[["Link"], Turnstile]
     """Where a link waits for the processor."""
-    opened: Callable[["Link"], None]
-    """A large message has begun to arrive."""
+    holds: Callable[["Link"], None]
+    """Its `held_bytes` have risen by much."""
     seen_as: Callable[[bytes, Endpoint], None]
     """A peer that we have dialled says where the call came from."""
     was_due: Callable[[bytes, int], bool] = lambda _, __: False
@@ -97,7 +97,9 @@ class Link(asyncio.BufferedProtocol):
         self._ticks = self._heard_at = self._spoke_at = self._wanted_at = 0
         self._frame_pace = Pace(FRAMES_PER_S)
         self._throttled = False
-        self._tab = Tab()
+        self._unread = b""
+        """What has come and waits for a turn."""
+        self._tab, self._last_cost_s = Tab(), 0.0
         self._partial: memoryview | None = None
         self._filled = self._needed = 0
         self._ends: set[int] = set()
@@ -150,6 +152,11 @@ class Link(asyncio.BufferedProtocol):
         elif now - self._spoke_at >= _KEEPALIVE_TICKS and self.up:
             self.signal(Signal.WANT, self.wanted)
 
+    @property
+    def held_bytes(self) -> int:
+        """The memory of all that has begun to arrive and has not been handed over."""
+        return self.inbox.open_bytes + len(self._unread) + len(self._partial or b"")
+
     def seconds_per_byte(self) -> float:
         """Of a large message that is still coming, or 0."""
         seconds = time.monotonic() - self._opened_at
@@ -174,7 +181,7 @@ class Link(asyncio.BufferedProtocol):
             return
         self.reason = LinkError(reason) if isinstance(reason, Cause) else reason
         self.writable = False
-        self.outbox, self._partial = Outbox(), None
+        self.outbox, self._partial, self._unread = Outbox(), None, b""
         self.inbox.unfinished.clear()
         # Closing gently delivers a farewell, but would wait for ever on a peer that does not read.
         if self._stream and (self._stream.get_write_buffer_size() or (self.dialled and self.greeting.needs)):
@@ -250,7 +257,10 @@ class Link(asyncio.BufferedProtocol):
         return size
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return self._hub.scratch if self._partial is None else self._partial[self._filled :]
+        if self._partial is not None:
+            return self._partial[self._filled :]
+        # No budget counts a caller before its greeting, so it may leave only a little unread.
+        return self._hub.scratch if self.up else self._hub.scratch[:_READ_AHEAD_BYTES]
 
     def buffer_updated(self, nbytes: int) -> None:
         self._heard_at = self._ticks
@@ -272,6 +282,7 @@ class Link(asyncio.BufferedProtocol):
                     self._partial = uninitialised(needed + _READ_AHEAD_BYTES)
                     self._partial[: len(data)] = data
                     self._filled, self._needed = len(data), needed
+                    self._report_held(needed)
                     return
                 if (wait_s := self._frame_pace.wait_s(FRAME_BURST_S)) > 0:
                     asyncio.get_running_loop().call_later(max(wait_s, 10 * TIMER_S), self._pause(data))
@@ -279,12 +290,12 @@ class Link(asyncio.BufferedProtocol):
                 if self.dialled and not self.up:
                     self._read(data[:needed])
                 elif not (turnstile := self._hub.turnstile(self)).admits():
-                    turnstile.wait(self._pause(data))
+                    turnstile.wait(self._pause(data), self._last_cost_s)
                     return
                 elif self.wanted:
                     self._read_on_credit(data[:needed], turnstile)
                 else:
-                    turnstile.meter(partial(self._read, data[:needed]))
+                    self._last_cost_s = turnstile.meter(partial(self._read, data[:needed]))
                 data = data[needed:]
         except Invalid as error:
             self.close(error if isinstance(error, LinkError) else LinkError(Cause.BROKEN_RULE, str(error)))
@@ -304,18 +315,22 @@ class Link(asyncio.BufferedProtocol):
 
     def _pause(self, data: memoryview) -> Callable[[], None]:
         """Stop reading until the result is called."""
-        unread = bytes(data)
-
-        def resume() -> None:
-            self._throttled = False
-            self._consume(memoryview(unread))
-            if self._stream and not self._throttled and not self.reason:
-                self._stream.resume_reading()
-
+        self._unread = bytes(data)
         if self._stream:
             self._throttled = True
             self._stream.pause_reading()
-        return resume
+        self._report_held(len(data))
+        return self._resume
+
+    def _resume(self) -> None:
+        unread, self._unread, self._throttled = self._unread, b"", False
+        self._consume(memoryview(unread))
+        if self._stream and not self._throttled and not self.reason:
+            self._stream.resume_reading()
+
+    def _report_held(self, size: int) -> None:
+        if size > _MIN_PIECE_BYTES:
+            self._hub.holds(self)
 
     def _read_greeting(self, data: bytes) -> None:
         try:
@@ -354,7 +369,7 @@ class Link(asyncio.BufferedProtocol):
 
     def _on_open(self) -> None:
         self._opened_at, self._bytes_since = time.monotonic(), 0
-        self._hub.opened(self)
+        self._hub.holds(self)
 
     def _on_signal(self, kind: Signal, value: int) -> None:
         if kind is Signal.CLOSE:

@@ -1,13 +1,16 @@
 """A bound on the processor time of a group of links, however many they are."""
 
 import asyncio
+import heapq
+import itertools
 import time
-from collections import deque
 from collections.abc import Callable
 
 from swarmgrad.node.net.pacing import TIMER_S, Pace
 
 _EXCESS_S = 0.5
+_SETBACK = 1000
+"""A link queues as if it had come later, by so many times the cost of its last record."""
 
 
 class Turnstile:
@@ -16,7 +19,8 @@ class Turnstile:
     def __init__(self, share: float, burst_s: float = 1.0) -> None:
         """They may save up their share for `burst_s`."""
         self._pace, self._burst_s = Pace(share), burst_s
-        self._waiting: deque[Callable[[], None]] = deque()
+        self._waiting: list[tuple[float, int, Callable[[], None]]] = []
+        self._serials = itertools.count()
         self._has_turn = self._scheduled = False
         self._excess_s = 0.0
         """What they have lately used beyond what `forgive` has granted."""
@@ -43,15 +47,18 @@ class Turnstile:
         self._pace.spend(seconds)
         self._excess_s += seconds
 
-    def meter(self, work: Callable[[], None]) -> None:
+    def meter(self, work: Callable[[], None]) -> float:
         start = time.thread_time()
         try:
             work()
         finally:
-            self.charge(time.thread_time() - start)
+            self.charge(seconds := time.thread_time() - start)
+        return seconds
 
-    def wait(self, resume: Callable[[], None]) -> None:
-        self._waiting.append(resume)
+    def wait(self, resume: Callable[[], None], last_cost_s: float = 0) -> None:
+        """Links with costly records would otherwise take nearly all the time from those with cheap ones."""
+        place = time.monotonic() + _SETBACK * last_cost_s
+        heapq.heappush(self._waiting, (place, next(self._serials), resume))
         self._schedule()
 
     def _schedule(self) -> None:
@@ -67,7 +74,7 @@ class Turnstile:
                 if self._pace.wait_s(self._burst_s) > 0:
                     break
                 self._has_turn = True
-                self._waiting.popleft()()
+                heapq.heappop(self._waiting)[2]()
         finally:
             self._has_turn = self._scheduled = False
             self._schedule()

@@ -12,6 +12,7 @@ from swarmgrad.protocol.consensus.pacemaker import Pacemaker
 from swarmgrad.protocol.consensus.voter import Voter
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import WalRecord
+from swarmgrad.protocol.net.budget import Keep
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.petitions import Petition
@@ -29,6 +30,8 @@ HASTY_ROUNDS = 4
 REQUESTS_PER_BEAT = 16
 """The statements, other than votes and proposals, that I take from one member between two heartbeats."""
 SUMS_PER_REQUEST = 8
+READ_BYTES = 8 << 20
+"""For knowing the latest requests again, since each comes through several relays."""
 
 
 class Wants(NamedTuple):
@@ -64,6 +67,7 @@ class Height:
         self._ctx, self._view, self._router, self._carryover = ctx, ctx.view, router, carryover
         self._recovery, self._parent, self._ask, self._rest_seconds = recovery, parent, ask, rest_seconds
         self._stopwatch = stopwatch = carryover.stopwatch
+        carryover.arrivals.see(ctx.view)
         self._scope = ctx.forever.child()
         self._voter = Voter(ctx, router, self._scope, stopwatch, record, recovery.doubt, self.touch)
         self.agreement = self._voter.agreement
@@ -152,7 +156,7 @@ class Height:
         self._round_scope.close()
         self._round, self._round_scope = self.agreement.round, self._scope.child()
         self._submitted, self._proposed_at = {}, None
-        self._read: set[Signed] = set()
+        self._read = Keep[bytes, None](READ_BYTES, REQUESTS_PER_BEAT * SUMS_PER_REQUEST)
         missed_turns = self._carryover.missed_turns
         self._pacemaker = Pacemaker(
             self._ctx, self._router, self._round_scope, self.agreement, missed_turns, self._on_overdue, turn
@@ -229,7 +233,7 @@ class Height:
         elif self._is_news(signed, statement) and self.quota.spend((sender, signed.signer), _cost(statement)):
             if sender != signed.signer:
                 self._view.check_signed(signed)
-            self._read.add(signed)
+            self._read.put(signed.signer, signed.digest, None)
             self._on_request(signed.signer, statement)
 
     def _is_news(self, signed: Signed, request: Submission | WantPetition | GivePetition) -> bool:
@@ -238,7 +242,7 @@ class Height:
             return True
         if request.lock and request.lock != self.agreement.lock:
             return True
-        if signed in self._read or (self.agreement.candidate and self.leader == self._ctx.me):
+        if (self.agreement.candidate and self.leader == self._ctx.me) or signed.digest in self._read:
             return False
         return bool(request.shares) or not all(entry in self._leading.pool for entry in request.entries)
 

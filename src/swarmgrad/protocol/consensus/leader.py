@@ -38,7 +38,7 @@ class Leader:
         self._ctx, self._view, self._router, self._scope = ctx, ctx.view, router, scope
         self._stopwatch, self._agreement, self._parent = carryover.stopwatch, agreement, parent
         self._rest_seconds, self._on_change = rest_seconds, on_change
-        self.pool = Pool(ctx, ctx.view)
+        self.pool = Pool(ctx, ctx.view, carryover.arrivals)
         self._round = self._proposed = -1
         self._ready_at = self._heard_at = self._ask_at = self._alarm = self._signatures_due = -inf
         height, entries = carryover.sent_ahead

@@ -5,10 +5,12 @@ from functools import cached_property
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import petitions
+from swarmgrad.protocol.consensus.arrivals import Arrivals
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.quota import Quota
+from swarmgrad.protocol.net.routes import group_of
 from swarmgrad.protocol.petitions import Petition
-from swarmgrad.protocol.rules import closing, ledger, seats
+from swarmgrad.protocol.rules import closing, course, ledger, seats
 from swarmgrad.protocol.rules.events import Change
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.tally import Tally as Signatures
@@ -18,8 +20,9 @@ from swarmgrad.protocol.types.run import PeerId
 
 MESSAGES_PER_SENDER = 6
 """An honest member signs its presence, two deadlines, a step and a hash at most."""
-MESSAGES_PER_COLLECTOR = 512
-"""Every liar in its groups can make an honest collector add up signatures on made-up messages."""
+SUMS_PER_COLLECTOR, SPARE_SUMS = 128, 2048
+"""Of sums on messages that I have yet to see, from one collector and from all. Every liar in its groups can
+make an honest one add up signatures on made-up messages, so those of most of a group have room apart."""
 REQUEST_COPIES, FEWEST_REQUESTS = 400_000, 64
 """A block goes to every member, so in a large swarm it takes only so many of the members' own requests."""
 
@@ -31,13 +34,17 @@ def room_for_requests(view: View) -> int:
 class Pool:
     """There is one for each height. It tries each entry as it comes, so it holds only valid news."""
 
-    def __init__(self, ctx: Core, view: View) -> None:
+    def __init__(self, ctx: Core, view: View, arrivals: Arrivals | None = None) -> None:
         self._ctx, self._view, self._draft = ctx, view, view.draft()
+        self._arrivals = arrivals or Arrivals()
         self._entries: dict[bytes, Entry] = {}
         self._has_newly_ready = False
         self._signatures: dict[bytes, Signatures] = {}
         self._messages_of: Counter[PeerId] = Counter()
-        self._begun = Quota(MESSAGES_PER_COLLECTOR)
+        self._sums: set[tuple[PeerId, bytes, int]] = set()
+        """By collector, message and group, those that are paid for."""
+        self._large, self._small = Quota(3 * MESSAGES_PER_SENDER), Quota(SUMS_PER_COLLECTOR)
+        self._spare = Quota(SPARE_SUMS)
         self._petitions: dict[bytes, Petition] = {}
         self._entered: set[bytes] = set()
         """The messages of the petitions that are among the entries."""
@@ -62,16 +69,29 @@ class Pool:
             return
         if not (summed or self._messages_of[sender] < MESSAGES_PER_SENDER):
             return
-        if message not in self._signatures and summed and not self._begun.spend(sender):
+        if summed and not (
+            is_presence or message in self._petitions or self._charge(sender, message, summed)
+        ):
             return
-        if message not in self._signatures:
-            self._signatures[message] = Signatures(
-                self._ctx, message, 0, lambda signers: not is_presence and len(signers) >= view.quorum
-            )
-        if (signatures := self._signatures[message]).wants(sender, summed):
+        signatures = self._signatures.get(message) or Signatures(
+            self._ctx, message, 0, lambda signers: not is_presence and len(signers) >= view.quorum
+        )
+        if signatures.wants(sender, summed):
             self._messages_of[sender] += not summed
+            self._signatures[message] = signatures
             signatures.add(sender, signature, summed)
             self._complete(message)
+
+    def _charge(self, collector: PeerId, message: bytes, summed: frozenset[PeerId]) -> bool:
+        if (name := (collector, message, group := group_of(min(summed)))) not in self._sums:
+            is_reserved = 2 * len(summed) > self._group_sizes[group] and self._large.spend(collector)
+            if is_reserved or (self._small.spend(collector) and self._spare.spend(None)):
+                self._sums.add(name)
+        return name in self._sums
+
+    @cached_property
+    def _group_sizes(self) -> Counter[int]:
+        return Counter(map(group_of, self._view.voters))
 
     def add_petition(self, petition: Petition) -> None:
         """My own, or one that I have asked a signer for. Raises `Forged` like `add`."""
@@ -100,6 +120,8 @@ class Pool:
                 self._entered.add(message)
 
     def _enter(self, entry: Entry) -> bool:
+        if isinstance(entry, Announcement) and self._arrivals.must_wait(self._view, entry):
+            return False
         try:
             ledger.enter(self._draft, entry)
         except Forged:
@@ -108,7 +130,8 @@ class Pool:
             return False
         self._entries[encode(entry)] = entry
         if isinstance(entry, Announcement) and entry.member not in self._view.state.workers.ready:
-            self._has_newly_ready |= entry.member in self._draft.state.workers.ready
+            is_ready = entry.member in self._draft.state.workers.ready
+            self._has_newly_ready |= is_ready and entry.member not in self._arrivals.readied
         return True
 
     def candidates(self) -> list[Entry]:
@@ -145,4 +168,4 @@ class Pool:
         if current and before.training.current:
             return current.phase != before.training.current.phase
         # While no crew can be cut, a member that gets ready may be the one that is missing.
-        return self._has_newly_ready
+        return self._has_newly_ready and course.may_train(self._view.rules, after)

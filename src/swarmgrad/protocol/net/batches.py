@@ -45,7 +45,7 @@ class Batches:
     def __init__(self, ctx: Core) -> None:
         self._ctx = ctx
         self._held: dict[PeerId, list[Signed]] = {}
-        self._read: set[Signed] = set()
+        self._read: set[bytes] = set()
         self._occasion: object = None
         self._quota = Quota(READ_PER_BEAT)
 
@@ -77,9 +77,9 @@ class Batches:
         for signed in unpacked(batch):
             if self._quota.is_spent(relay):
                 return
-            if signed not in self._read:
+            if (name := signed.digest + signed.signature) not in self._read:
                 self._quota.spend(relay)
-                self._read.add(signed)
+                self._read.add(name)
                 yield signed
 
     def refill(self) -> None:

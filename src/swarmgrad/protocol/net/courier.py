@@ -12,10 +12,12 @@ from itertools import count
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.protocol import wire
 from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES
 from swarmgrad.protocol.effects import Send, expiry
+from swarmgrad.protocol.net.budget import Keep
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routes import relays_are_idle
-from swarmgrad.protocol.net.routing import Router, relay_cost
+from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.net.sources import Sources
 from swarmgrad.protocol.types.net_messages import Letter, Meet, Parcel, Receipt, Returned, read_letter
 from swarmgrad.protocol.types.records import Record, encode, require
@@ -31,9 +33,11 @@ JITTER_SECONDS = 0.05
 PARCELS_PER_CREW, MOST_PARCELS = 48, 1024
 """What I pass on for one neighbour in each height or heartbeat. Its letters grow with the crews."""
 URGENT_SLICES, URGENT_GRADIENTS = 2, 2
-"""What I pass on in a height along with my own step's blobs: for any neighbour, and for all together."""
+"""What I pass on in a try along with my own step's blobs: for any neighbour, and for all together."""
 MOST_GRADIENTS = 4
 """What I pass on for one neighbour in a height."""
+OPEN_BYTES, OPEN_LETTERS = 8 * CHUNK_BYTES, 1024
+"""Of letters that await a receipt: the bytes of all beside `MOST_GRADIENTS`, and those to one member."""
 
 
 @dataclass(eq=False)
@@ -61,7 +65,7 @@ class Courier:
     def __init__(self, ctx: Core, router: Router) -> None:
         self._ctx, self._router = ctx, router
         self._serials = count()
-        self._open: dict[bytes, _Delivery] = {}
+        self._open = Keep[bytes, _Delivery](OPEN_BYTES, OPEN_LETTERS)
         self._speeds = Sources(ctx)
         self._proven: set[PeerId] = set()
         """The relays that have delivered, and have not since been passed over for one that did."""
@@ -69,7 +73,14 @@ class Courier:
         """The letters that I have received, oldest first."""
         self._quota = self._new_quota()
         self._passed_bytes: Counter[PeerId] = Counter()
-        self._urgent_bytes = 0
+        self._urgent_bytes: Counter[PeerId | None] = Counter()
+        """For each sender, and under None for all."""
+        self._exchanges = ctx.exchanges
+
+    @property
+    def _gradient(self) -> int:
+        codec = self._ctx.view.codec()
+        return codec.columns * codec.size("input")
 
     def send(self, send: Send, then: Callable[[float], None] | None = None) -> None:
         """`then` gets the seconds that a receipt took to come."""
@@ -80,7 +91,10 @@ class Courier:
                 ctx.view.height, peer, next(self._serials), encode(send.message), _seal(send.blob)
             )
             parcel = Parcel(peer, ctx.sign(letter), send.expires, send.urgency != "background")
-            self._open[parcel.signed.digest] = delivery = _Delivery(letter.height, parcel, send, then)
+            delivery = _Delivery(letter.height, parcel, send, then)
+            size = 2 * len(parcel.signed.body) + (send.blob.size if send.blob else 0)
+            self._open.total_bytes = OPEN_BYTES + MOST_GRADIENTS * self._gradient
+            self._open.put(peer, parcel.signed.digest, delivery, size)
             self._try(delivery)
 
     def _choose(self, delivery: _Delivery) -> PeerId | None:
@@ -165,7 +179,7 @@ class Courier:
             return
         ctx.view.check_signed(parcel.signed)
         self._heard_from(peer)
-        del self._open[receipt.letter]
+        self._open.drop(receipt.letter)
         seconds = ctx.now - delivery.sent_at[relay]
         # Only now do I know that the receiver was not to blame.
         earlier = [other for other, at in delivery.sent_at.items() if at < delivery.sent_at[relay]]
@@ -192,23 +206,30 @@ class Courier:
         returning = sender >= 0 and not blob and relays_are_idle(view)
         if sender != parcel.signed.signer or not (self._router.serves(sender) or returning):
             return
-        if not self._quota.spend(sender, relay_cost(parcel.signed)):
+        if not self._quota.spend(sender):
             return
-        piece = view.codec().size("input")
-        gradient = view.codec().columns * piece
-        if parcel.to not in ctx.links or (blob and self._passed_bytes[sender] > MOST_GRADIENTS * gradient):
+        is_spent = blob and self._passed_bytes[sender] > MOST_GRADIENTS * self._gradient
+        is_passable = parcel.to in ctx.links and not is_spent
+        if not (lane := is_passable and self._router.relayed.lane(sender, parcel.signed, is_vital=False)):
             ctx.send([sender], Returned(parcel.signed.digest))
         elif blob:
             self._passed_bytes[sender] += blob.size
-            modest = self._passed_bytes[sender] <= URGENT_SLICES * piece
-            urgent = parcel.urgent and (modest or self._urgent_bytes < URGENT_GRADIENTS * gradient)
-            self._urgent_bytes += urgent * blob.size
+            urgent = parcel.urgent and lane == "control" and self._charge_urgent(sender, blob.size)
             # The sender may be ahead of me.
             latest = expiry(view.height + LIFE_BLOCKS, planned=True)
             expires = min(parcel.expires or latest, latest)
             ctx.send([parcel.to], parcel, blob, "step" if urgent else "background", expires)
         else:
-            ctx.send([parcel.to], parcel)
+            ctx.send([parcel.to], parcel, urgency=lane)
+
+    def _charge_urgent(self, sender: PeerId, size: int) -> bool:
+        spent, view = self._urgent_bytes, self._ctx.view
+        current = view.state.training.current
+        piece = view.codec(current.columns).size("input") if current else 0
+        is_modest = spent[sender] + size <= URGENT_SLICES * piece
+        if fits := is_modest or spent[None] + size <= URGENT_GRADIENTS * self._gradient:
+            spent.update({sender: size, None: size})
+        return fits
 
     def _new_quota(self) -> Quota:
         return Quota(min(PARCELS_PER_CREW * (len(self._ctx.view.crews) + 2), MOST_PARCELS))
@@ -224,5 +245,8 @@ class Courier:
     def on_commit(self) -> None:
         self.refill()
         self._passed_bytes.clear()
-        self._urgent_bytes = 0
-        self._open = {name: sent for name, sent in self._open.items() if sent.height >= self._oldest}
+        if self._exchanges != self._ctx.exchanges:
+            self._exchanges, self._urgent_bytes = self._ctx.exchanges, Counter()
+        for _, name, sent in self._open.items():
+            if sent.height < self._oldest:
+                self._open.drop(name)

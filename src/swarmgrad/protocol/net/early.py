@@ -1,9 +1,12 @@
-"""Messages that have come before I am ready for their height."""
+"""Messages that have come before I am ready for their height, their try or their plan."""
 
-from collections import defaultdict
-from collections.abc import Iterator
-from typing import NamedTuple
+from contextlib import suppress
+from itertools import count
+from math import inf
 
+from swarmgrad.errors import Invalid
+from swarmgrad.protocol import wire
+from swarmgrad.protocol.net.budget import Keep
 from swarmgrad.protocol.types.net_messages import MAX_MESSAGE_BYTES
 from swarmgrad.protocol.types.records import Record, encode
 from swarmgrad.protocol.types.run import PeerId
@@ -12,31 +15,33 @@ MAX_MESSAGES, MAX_BYTES = 256, MAX_MESSAGE_BYTES
 """What I keep for one neighbour."""
 MAX_DISTANT_BYTES = MAX_BYTES // 16
 """What I keep for any other member. A block that I have yet to see may have made it my neighbour."""
-
-
-class _Kept(NamedTuple):
-    height: int
-    message: Record
-    size: int
+TOTAL_BYTES = 16 << 20
 
 
 class Early:
-    def __init__(self) -> None:
-        self._queues: defaultdict[PeerId, list[_Kept]] = defaultdict(list)
+    """They are kept encoded, since a decoded list of numbers takes many times the bytes that it came in."""
 
-    def keep(self, sender: PeerId, height: int, message: Record, *, near: bool) -> None:
-        queue, size = self._queues[sender], len(encode(message))
-        room = MAX_BYTES if near else MAX_DISTANT_BYTES
-        if len(queue) < MAX_MESSAGES and size + sum(kept.size for kept in queue) <= room:
-            queue.append(_Kept(height, message, size))
+    def __init__(self, most_each: int = MAX_MESSAGES) -> None:
+        self._kept, self._serials = Keep[tuple[int, int], bytes](TOTAL_BYTES, most_each), count()
+
+    def keep(self, sender: PeerId, number: int, message: Record, *, near: bool = False) -> None:
+        """`number` is that of the height or the try."""
+        data, room = encode(message), MAX_BYTES if near else MAX_DISTANT_BYTES
+        self._kept.put(sender, (number, next(self._serials)), data, len(data), room)
 
     def forget(self, sender: PeerId) -> None:
-        self._queues.pop(sender, None)
+        self._kept.forget(sender)
 
     def expire(self, below: int) -> None:
-        for queue in self._queues.values():
-            queue[:] = [kept for kept in queue if kept.height >= below]
+        for _, key, _ in self._kept.items():
+            if key[0] < below:
+                self._kept.drop(key)
 
-    def take(self) -> Iterator[tuple[PeerId, Record]]:
-        queues, self._queues = self._queues, defaultdict(list)
-        return ((sender, kept.message) for sender, queue in queues.items() for kept in queue)
+    def take(self, through: float = inf) -> list[tuple[PeerId, Record]]:
+        taken: list[tuple[PeerId, Record]] = []
+        for sender, key, data in self._kept.items():
+            if key[0] <= through:
+                self._kept.drop(key)
+                with suppress(Invalid):
+                    taken.append((PeerId(sender), wire.decode_message(data)))
+        return taken

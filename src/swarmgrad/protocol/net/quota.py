@@ -1,4 +1,4 @@
-"""The quota: the one counter behind every limit on what another peer may make me do or keep."""
+"""The counter behind the limits on how often another peer may make me do a thing. `budget` counts bytes."""
 
 from collections import Counter
 from collections.abc import Hashable

@@ -7,6 +7,7 @@ from swarmgrad.protocol import wire
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.batches import Batches
 from swarmgrad.protocol.net.quota import Quota
+from swarmgrad.protocol.net.relayed import Relayed
 from swarmgrad.protocol.net.routes import MIN_RELAYS, Routes, routes_of
 from swarmgrad.protocol.rules import neighbours
 from swarmgrad.protocol.types.net_messages import Routed
@@ -16,7 +17,6 @@ from swarmgrad.protocol.types.sync_messages import Poll, StatusReply
 
 RELAY_QUOTA = 24
 """Statements that I pass on for one neighbour in each height or second."""
-QUOTA_BYTES = 16 << 10
 GOSSIP = 4
 """If everybody tells so many neighbours, under 2% of a group without honest relays hear nothing."""
 SPARE_TEAMS = 2
@@ -25,11 +25,6 @@ GRID_SECONDS = 120
 """After so long without a block, a large swarm falls back to the star."""
 ANSWER_SECONDS = 3.0
 """For so long after I have passed on a poll, its poller has paid for the answer."""
-
-
-def relay_cost(signed: Signed) -> int:
-    """What a statement takes of a quota. Its size counts, since it goes out ahead of my own votes."""
-    return 1 + len(signed.body) // QUOTA_BYTES
 
 
 def stand_ins(ctx: Core, routes: Routes) -> frozenset[PeerId]:
@@ -49,7 +44,7 @@ class Router:
     def __init__(self, ctx: Core, collect: Callable[[PeerId, PeerId, Statement], bool]) -> None:
         """`collect` adds a voter's signatures to a sum for a leader. It returns whether that was all."""
         self._ctx, self._collect = ctx, collect
-        self.batches = Batches(ctx)
+        self.batches, self.relayed = Batches(ctx), Relayed(ctx)
         self._quota = Quota(RELAY_QUOTA)
         self._polled: dict[tuple[PeerId, PeerId], deque[float]] = {}
         """When I passed on each unanswered poll, by its poller and the polled."""
@@ -101,6 +96,7 @@ class Router:
     def refill(self) -> None:
         self._quota.refill()
         self.batches.refill()
+        self.relayed.refill()
         oldest = self._ctx.now - ANSWER_SECONDS
         self._polled = {pair: times for pair, times in self._polled.items() if times and times[-1] > oldest}
 
@@ -123,16 +119,20 @@ class Router:
         others = [other for other in self._ctx.some_links(copies) if other != peer]
         self._ctx.send(others, Routed(peer, signed, detour=True))
 
-    def _forward(self, routed: Routed, *, onward: bool = False) -> None:
+    def _forward(self, routed: Routed) -> None:
         ctx = self._ctx
         if routed.to == ctx.me or routed.to in ctx.links:
             ctx.send([routed.to], routed.signed)
         elif ctx.seated and self.serves(routed.to):
-            relays = self.relays(routed.to)
-            if onward and len(relays) > MIN_RELAYS and not self.routes.star:
-                # Other neighbours pass it on too. Through all relays, they would bury the receiver.
-                relays = ctx.random.sample(relays, MIN_RELAYS)
-            ctx.send(relays, routed)
+            ctx.send(self.relays(routed.to), routed)
+
+    def _send_onward(self, sender: PeerId, routed: Routed) -> None:
+        ctx, relays = self._ctx, self.relays(routed.to)
+        if len(relays) > MIN_RELAYS and not self.routes.star:
+            # Other neighbours pass it on too. Through all relays, they would bury the receiver.
+            relays = ctx.random.sample(relays, MIN_RELAYS)
+        if lane := self.relayed.lane(sender, routed.signed, is_vital=False, copies=len(relays)):
+            ctx.send(relays, Routed(routed.to, routed.signed), urgency=lane)
 
     def serves(self, peer: PeerId) -> bool:
         """A coming voter has no place yet, but must be able to answer polls."""
@@ -146,10 +146,9 @@ class Router:
         # its own polls may use up the quota for its votes.
         kind = type(statement := wire.read_sent(routed.signed))
         account = sender, own, kind if kind in (Poll, StatusReply) else None
-        cost = relay_cost(routed.signed)
-        if kind is StatusReply and own and (polls := self._polled.get((routed.to, sender))) and cost == 1:
+        if kind is StatusReply and own and (polls := self._polled.get((routed.to, sender))):
             polls.popleft()
-        elif not self._quota.spend(account, cost):
+        elif not self._quota.spend(account):
             return
         if routed.signed.signer == ctx.me:
             # A forgery. If I delivered it, it would look like junk of my own.
@@ -161,9 +160,15 @@ class Router:
         onward = routed.detour and own and not (self.routes.star and ctx.me in ctx.view.dialable)
         if routed.to in ctx.links:
             if self.routes.star or not (own and self._collect(routed.to, sender, statement)):
-                self.batches.pass_on(routed.to, routed.signed, self.routes.width)
-        elif routed.to == ctx.me or onward:
-            self._forward(Routed(routed.to, routed.signed), onward=True)
+                lane = self.relayed.lane(sender, routed.signed, is_vital=own and kind is not StatusReply)
+                if lane == "control":
+                    self.batches.pass_on(routed.to, routed.signed, self.routes.width)
+                elif lane:
+                    ctx.send([routed.to], routed.signed, urgency=lane)
+        elif routed.to == ctx.me:
+            ctx.send([ctx.me], routed.signed)
+        elif onward and ctx.seated and self.serves(routed.to):
+            self._send_onward(sender, routed)
 
     def spread(self, origin: PeerId, message: Record, *, vital: bool = False) -> None:
         """Do my part in a broadcast that I have checked, wherever I got it from.

@@ -9,13 +9,14 @@ from typing import NamedTuple
 from swarmgrad.crypto.hashing import Blob, digest
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.core import Core, Scope
-from swarmgrad.protocol.core_jobs import FindBase, SaveBase
+from swarmgrad.protocol.core_jobs import SaveBase
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.net.fetch import SLOW_SECONDS_PER_BYTE, Fetcher
 from swarmgrad.protocol.quorums import quorum
 from swarmgrad.protocol.rules import ledger, proofs, snapshots
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.sync import stripes
+from swarmgrad.protocol.sync.base_server import BaseServer
 from swarmgrad.protocol.sync.freshness import Freshness
 from swarmgrad.protocol.sync.sync import NEAR_BLOCKS
 from swarmgrad.protocol.types import bitmap
@@ -45,8 +46,6 @@ SLOWEST_STATE = 8
 """In patiences. A false state shows only at its end, so others get a turn before a slow one is awaited."""
 LIKELY_BYTES_PER_MEMBER = 10_000
 """Twice what a state takes. With a piece to spare, a larger offer waits until smaller ones have failed."""
-PAUSE_SECONDS = 0.2
-"""Before each search for a peer, which bounds what a liar can cost me."""
 RENEW = "ask a member whom you trust for a line from `swarmgrad invite --renew`, and join with that"
 NOT_MINE = "it is of another ledger than mine"
 TWO_LEDGERS = "members have signed two ledgers of this run"
@@ -185,16 +184,7 @@ class Snapshots:
         self._transfer: _Transfer | None = None
         self._patience, self._fault = FIRST_PATIENCE_SECONDS, ""
         self._retry_at = 0.0
-        self._serving: set[PeerId] = set()
-
-    def serve(self, peer: PeerId, known: Trust) -> None:
-        def found(base: Base | None) -> None:
-            self._serving.discard(peer)
-            self._ctx.send([peer], base or Base(), urgency="background")
-
-        if peer not in self._serving:
-            self._serving.add(peer)
-            self._ctx.forever.after(PAUSE_SECONDS, lambda: self._ctx.forever.run(FindBase(known), found))
+        self.serve = BaseServer(ctx).serve
 
     def link_changed(self, peer: PeerId, *, incoming: bool = False) -> None:
         for known in self._heard, self._pruned, self._tries:

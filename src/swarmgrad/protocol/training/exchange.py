@@ -4,7 +4,6 @@ Nothing here waits for a block. Crews pass their certificates around, and member
 ledger is about to fix. If it fixes another, they begin again with the inputs that they have.
 """
 
-from collections import deque
 from collections.abc import Sequence
 from functools import partial
 
@@ -12,6 +11,7 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core_jobs import SaveBlobs
+from swarmgrad.protocol.net.early import Early
 from swarmgrad.protocol.training.columns import Columns
 from swarmgrad.protocol.training.intake import Intake
 from swarmgrad.protocol.training.jobs import Computed, OpenInput
@@ -39,7 +39,7 @@ class Exchange:
         self._unconfirmed: dict[Part, PeerId] = {}
         """The parts that I hold although I know of no certified root, each with its source."""
         self._proved: set[tuple[PeerId, Part]] = set()
-        self._early: dict[PeerId, deque[SliceShare | Proof]] = {}
+        self._early = Early(EARLY_MESSAGES)
         self._has_model = self._is_ahead = False
         self._slices = 0
         self._planned_at: float | None = None
@@ -199,10 +199,8 @@ class Exchange:
         if planned.tag != SLICE or not is_first:
             self._offer_inputs()
             self.intake.ask_ahead([*planned.slices, *self._inputs_wanted(planned)])
-        early, self._early = self._early, {}
-        for sender, messages in early.items():
-            for message in messages:
-                stage.host.receive(sender, message, None)
+        for sender, message in self._early.take():
+            stage.host.receive(sender, message, None)
         self.intake.review(stage.offered_by)
         stage.after(lambda: stage.timing.wait / 2, lambda: self._ask(planned))
         self._widen_later(planned)
@@ -297,7 +295,7 @@ class Exchange:
         is_taken = blob is not None and part.is_slice and self.intake.accepts(sender, part)
         if planned is None or not planned.is_about(message):
             if not self._stage.attempt.plan:
-                self._early.setdefault(sender, deque(maxlen=EARLY_MESSAGES)).append(message)
+                self._early.keep(sender, message.try_number, message)
             return
         if isinstance(message, Proof):
             planned.on_proof(message)

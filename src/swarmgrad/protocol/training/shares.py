@@ -31,13 +31,14 @@ class ShareCollector:
         ring, least = self._attempt.ring, self._attempt.least
         if signer not in ring.places or self._results_of[signer] >= RESULTS_PER_SIGNER:
             return None
-        if result not in self._signatures:
-            self._signatures[result] = Signatures(self._ctx, self._message(result), 0, lambda _: False)
-        if not self._signatures[result].wants(signer):
+        known = self._signatures.get(result)
+        signatures = known or Signatures(self._ctx, self._message(result), 0, lambda _: False)
+        if not signatures.wants(signer):
             return None
         self._results_of[signer] += 1
+        self._signatures[result] = signatures
         self._totals.pop(result, None)
-        self._signatures[result].add(signer, signature)
+        signatures.add(signer, signature)
         if result in self._certified or not ring.is_enough(self.signers(result), least):
             return None
         # Adding the shares up drops any false ones.

@@ -1,10 +1,9 @@
 """All that the rest of a peer sees of training. It is told of blocks, and has entries for the next one."""
 
-from collections import deque
-
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import ModelState
+from swarmgrad.protocol.net.early import Early
 from swarmgrad.protocol.petitions import UNSIGNED, Petition
 from swarmgrad.protocol.rules import course, evidence, neighbours, steps, workers
 from swarmgrad.protocol.rules.state import Try
@@ -37,7 +36,7 @@ class Trainer:
         self._stepped: Stage | None = None
         """The try that has made the last step, until I have applied that."""
         self._model: Model | None = None
-        self._early: dict[PeerId, deque[Message]] = {}
+        self._early = Early(EARLY_MESSAGES)
         self._timing_step, self._is_unsteady, self._is_unable = 0, False, False
         self._doubts_first_time = True
 
@@ -102,10 +101,8 @@ class Trainer:
         self._attempt.on_block(view, current)
         if self._model:
             self._attempt.on_model(self._model, computes=not self._is_unsteady)
-        early, self._early = self._early, {}
-        for sender, messages in early.items():
-            for message in messages:
-                self._host.receive(sender, message, None)
+        for sender, message in self._early.take(current.number):
+            self._host.receive(sender, message, None)
 
     def _note_phases(self, stage: Stage) -> None:
         """The seconds from the opening of a step's try until I reached each of its phases."""
@@ -148,7 +145,7 @@ class Trainer:
         if attempt and message.try_number == attempt.stage.number:
             attempt.on_message(sender, message, blob)
         elif message.try_number >= state.training.tries:
-            self._early.setdefault(sender, deque(maxlen=EARLY_MESSAGES)).append(message)
+            self._early.keep(sender, message.try_number, message)
 
     def link_changed(self, peer: PeerId) -> None:
         if self._attempt and peer >= 0:
