@@ -49,6 +49,7 @@ The ledger follows Tendermint's rules and makes blocks whether or not training g
 | [Sign-up, crowds and watchers](sign-up.md) | How do strangers get in without the organizer's key, and how many at once? | in part |
 | [Joining and leaving](joining-and-leaving.md) | What is in an invitation, and when may a peer go? | in part |
 | [Leaving](leaving.md) | How does a leave take seconds, and when must it pause the run? | in part |
+| [Evidence before a stop](evidence-before-a-stop.md) | When may a command say that a folder can go? | yes |
 | [Lifecycle](lifecycle.md) | When may a peer vote, and when may it stop? | in part |
 | [Credit](credit.md) | How does the ledger record each member's work? | in part |
 | [Model checking](model-checking.md) | Do the locking and membership rules hold? | in part |

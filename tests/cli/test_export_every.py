@@ -4,6 +4,7 @@ import json
 import shlex
 import shutil
 import sys
+import time
 from contextlib import closing
 
 import pytest
@@ -11,6 +12,7 @@ from safetensors import safe_open
 from safetensors.numpy import save_file
 
 from swarmgrad.cli.exporter import RECORD, Exporter
+from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.storage.store import Store
@@ -204,3 +206,65 @@ def test_exports_of_another_course_move_aside_as_their_steps_come_again(collecti
     assert dict(map(facts, folder.glob("step-*"))) == right
     assert dict(map(facts, folder.glob("given-up-ab/*"))) == dict.fromkeys(stale, "ab")
     assert list(json.loads((folder / RECORD).read_text())["hashes"].values()) == list(right.values())
+
+
+def exporter_without(collective, tmp_path, *words):
+    """Of a finished peer whose steps 9 to 16 are out of its folder, until the last result is called."""
+    collective.found(steps=40, checkpoint_steps=8)
+    peer = collective.join("organizer", *words)
+    assert peer.wait() == 0
+    shutil.copytree(packs := Home(peer.home).packs, backup := tmp_path / "backup")
+    with closing(Store(peer.home)) as store:
+        for kind in "checkpoint", "aggregate":
+            store.delete_packs(kind, 17, range(9))
+
+    def start():
+        return Exporter(Home(peer.home), 10, tmp_path / "models", [], str(tmp_path), told.append)
+
+    told = []
+    exporter = start()
+    for step in 1, 40:
+        exporter({"event": "applied", "step": step})
+    return peer, exporter, start, told, lambda: shutil.copytree(backup, packs, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_an_archive_makes_up_the_exports_whose_steps_come_later(collective, tmp_path, restarted):
+    peer, exporter, start, told, fetch = exporter_without(collective, tmp_path, "--archive")
+    if restarted:
+        exporter.finish()
+        exporter.stop()
+        with pytest.raises(UserError, match="the exports of steps 10, 20 are still due"):
+            exporter.require_all()
+    deadline = time.monotonic() + 120
+    while not told and time.monotonic() < deadline:
+        time.sleep(0.05)
+    fetch()
+    if restarted:
+        start()({"event": "loaded", "step": 40})
+    while len(runs_in(tmp_path / "models")) < 4 and time.monotonic() < deadline:
+        time.sleep(0.05)
+    right = {step: hashes(peer)[step] for step in (10, 20, 30, 40)}
+    assert dict(map(facts, (tmp_path / "models").glob("step-*"))) == right
+
+
+def test_exports_whose_steps_are_pruned_are_named_once_and_hold_up_no_other(collective, tmp_path):
+    _, exporter, start, _, _ = exporter_without(collective, tmp_path)
+    exporter.finish()
+    exporter.stop()
+    with pytest.raises(UserError, match="this folder lacks steps 10, 20 for its exports"):
+        exporter.require_all()
+    assert runs_in(tmp_path / "models").keys() == {30, 40}
+    start().require_all()
+
+
+def test_join_fails_if_its_last_export_does_and_makes_it_at_the_next_start(collective, tmp_path):
+    collective.found(steps=12)
+    options = "--export-every", 10, (folder := tmp_path / "models")
+    folder.mkdir()
+    (obstacle := folder / "step-00000012.safetensors").write_text("somebody else's")
+    peer = collective.join("organizer", *options)
+    assert peer.wait() == 2 and "the exports of step 12 are still due" in peer.output
+    obstacle.unlink()
+    assert collective.join("organizer", *options).wait() == 0
+    assert runs_in(folder).keys() == {10, 12}

@@ -202,7 +202,7 @@ def test_a_source_stays_only_for_a_member_that_keeps_the_files_that_it_asks_for(
     for number in range(400):
         (tmp_path / "data" / str(number)).write_bytes(random.Random(number).randbytes(256))
     swarm = Simulation(
-        [Profile(0.5) for _ in range(4)],
+        [Profile(0.5), *(Profile(0.5, data_bytes=BLOCK_BYTES) for _ in range(3))],
         steps=10_000,
         task="whole_files:make",
         options={},

@@ -1,9 +1,13 @@
 """The words for each way in which a peer can stop without having done what its owner asked."""
 
+from collections.abc import Iterable, Iterator
+from itertools import groupby
+
 from swarmgrad.protocol.effects import Stop
-from swarmgrad.protocol.lifecycle import Turn, Wait
+from swarmgrad.protocol.lifecycle import Owed, Turn, Wait
 from swarmgrad.protocol.sync.snapshots import RENEW
 
+NAMED_STRETCHES = 12
 _AGAIN = "run `swarmgrad leave` again"
 _WHILE_TRAINING = f"{_AGAIN} while the run is training"
 _NOT_LEFT: dict[Wait | None, tuple[str, str]] = {
@@ -21,6 +25,8 @@ _WAITS = {
     Wait.HEIR: "The run would pause without this peer, so it waits for others to get ready.",
     Wait.REQUEST: "Waiting until nobody counts on this peer's request for a seat.",
     Wait.DATA: "Staying until the others have copied the data that they have room for.",
+    Wait.RECEIPTS: "Checking that the others hold sound copies of this peer's data.",
+    Wait.GAPS: "Fetching the steps and the data that this archive still lacks.",
     Wait.LAST_STEP: "Staying until the others have the last step.",
     Wait.OWN_DISK: "Fetching the last steps, so that this folder can found a successor.",
 }
@@ -65,7 +71,44 @@ def explain(stop: Stop) -> str:
             return f"there is nothing to leave: up to block {stop.height}, this peer never joined"
         case Turn.GAVE_UP:
             return _not_left(*_NOT_LEFT.get(stop.wait, _NOT_LEFT[Wait.PAUSE]))
+    if stop.owed:
+        return _debts(stop)
     return _not_left("it was stopped", _WHILE_TRAINING) if stop.wait else ""
+
+
+def name_steps(steps: Iterable[int]) -> str:
+    """As in "steps 3 to 7, 9 and 40 more"."""
+    stretches = [[step for _, step in run] for _, run in groupby(enumerate(steps), lambda at: at[1] - at[0])]
+    named = (f"{run[0]:,}" + (f" to {run[-1]:,}" if run[1:] else "") for run in stretches[:NAMED_STRETCHES])
+    others, plural = sum(map(len, stretches[NAMED_STRETCHES:])), "s" if sum(map(len, stretches)) > 1 else ""
+    return f"step{plural} {', '.join(named)}" + (f" and {others:,} more" if others else "")
+
+
+def _debts(stop: Stop) -> str:
+    owed, debts = stop.owed, []
+    if gaps := " and ".join(_gaps(owed)):
+        return (
+            f"the run has ended, but this archive lacks {gaps}: "
+            "run the same command again while a member that has them runs `swarmgrad join --stay`"
+        )
+    if owed.step is not None:
+        debts.append(f"too few members have shown that they hold step {owed.step:,}")
+    if owed.shards:
+        debts.append(f"no other member has shown a sound copy of {owed.shards:,} of its shards")
+    reason = ", and ".join(debts) + (f" (it serves no longer, as {stop.reason})" if stop.reason else "")
+    if not stop.for_good:
+        return f"this peer has stopped, but {reason}. Keep its folder. The same command resumes"
+    takers = "members with an open port have room" if owed.shards else "other members are running"
+    return _not_left(reason, f"{_AGAIN} once {takers}, unless nobody wants the run or its model")
+
+
+def _gaps(owed: Owed) -> Iterator[str]:
+    if owed.lacking_blocks:
+        yield f"the first {owed.lacking_blocks:,} blocks with their steps"
+    if owed.lacking_steps:
+        yield name_steps(owed.lacking_steps)
+    if owed.lacking_shards:
+        yield f"{owed.lacking_shards:,} of the data's shards"
 
 
 def _not_left(reason: str, advice: str) -> str:

@@ -6,14 +6,17 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
+from math import inf
 from pathlib import Path
-from queue import Queue
+from queue import Empty, Queue
 
 import msgspec
 import psutil
 
+from swarmgrad.cli.endings import name_steps
 from swarmgrad.cli.export import facts_of
 from swarmgrad.errors import Invalid, UserError, describe
 from swarmgrad.node.events import Event
@@ -25,6 +28,9 @@ from swarmgrad.node.succession.lineage import held_runs, lineage_of
 RECORD = ".swarmgrad-exports.json"
 NICENESS = 10
 KEPT_HASHES = 1024
+IDLE_SECONDS = 0.5
+RESTS_PER_FAILURE = 5
+"""A failed export is followed by a rest of so many times its own length before an old one is tried again."""
 
 
 class _Progress(msgspec.Struct):
@@ -33,7 +39,11 @@ class _Progress(msgspec.Struct):
     run: str = ""
     """The id, which the record of 0.3.0 lacks."""
     exported: int | None = None
-    """No step up to this one is due any more."""
+    """No step up to this one is due any more, unless it is owed."""
+    owed: list[int] = []
+    """The steps that are due and not yet written. The last is the next to be tried again."""
+    lost: list[int] = []
+    """Those that the peer's folder will never hold, until an exit has named them."""
     writing: int = 0
     """The last step whose export has been begun."""
     unhandled: list[int] = []
@@ -76,12 +86,16 @@ class Exporter:
         self._progress, self._lock = self._read_progress(), threading.Lock()
         self._take_over()
         self._queued = self._progress.exported or 0
-        self._due, self._written = self._worker(self._export), self._worker(self._handle)
-        self._skip_below = 0
+        self._progress.owed = [step for step in self._progress.owed if step <= self._queued]
+        self._is_archive, self._is_finishing = home.settings().archive, False
+        self._retry_at = inf
+        """Nothing is tried again until the peer has its model, since it may first mend its folder."""
+        self._skip_below, self._failed = 0, set[int]()
         self._last_hash: dict[int, str] = {}
         self._stopped = False
         self._resumed_at = sys.maxsize
         """Any later step is new to this peer, even if a damaged log makes it pass for a replayed one."""
+        self._due, self._written = self._worker(self._export, self._try_again), self._worker(self._handle)
         for step in list(self._progress.unhandled) if command else ():
             self._written.put(step)
 
@@ -124,6 +138,7 @@ class Exporter:
             aside.mkdir(exist_ok=True)
             path.rename(aside / path.name)
         progress.exported = progress.exported and min(progress.exported, last)
+        progress.owed = [step for step in progress.owed if step <= last]
         progress.hashes = {step: each for step, each in progress.hashes.items() if step <= last}
 
     def _compare(self, step: int, state_hash: str) -> None:
@@ -147,7 +162,7 @@ class Exporter:
             self._progress.exported is not None or event["step"] > self._resumed_at
         )
         if again or event["event"] in ("applied", "finished"):
-            step = event["step"]
+            step, self._retry_at = event["step"], 0.0 if self._retry_at == inf else self._retry_at
             if state_hash := event.get("state_hash"):
                 self._compare(step, state_hash)
             if self._progress.exported is None:
@@ -161,24 +176,57 @@ class Exporter:
             if step in due:
                 hashes = self._progress.hashes | self._last_hash
                 self._progress.hashes = dict(sorted(hashes.items())[-KEPT_HASHES:])
+            self._progress.owed += due
             for self._queued in due:
                 self._due.put(self._queued)
 
+    def _try_again(self) -> None:
+        """An archive may have fetched the step meanwhile, or its owner may have made room."""
+        with self._lock:
+            if self._progress.owed and not self._is_finishing and time.monotonic() >= self._retry_at:
+                self._skip_below = 0
+                self._due.put(self._progress.owed[-1])
+
     def finish(self) -> None:
-        if self._due.unfinished_tasks or self._written.unfinished_tasks:
+        if self._progress.owed or self._written.unfinished_tasks:
             self._tell("The peer has stopped. Waiting for its last exports, which Ctrl-C leaves for later.")
+        with self._lock:
+            self._is_finishing = True
+        self._due.join()
+        self._skip_below = 0
+        for step in sorted(self._progress.owed):
+            self._due.put(step)
         self._due.join()
         self._written.join()
+
+    def require_all(self) -> None:
+        """Call this after `stop`."""
+        progress, complaints = self._progress, []
+        if progress.owed:
+            steps = name_steps(sorted(progress.owed))
+            complaints.append(f"the exports of {steps} are still due, and the same command tries them again")
+        if progress.lost:
+            steps, progress.lost = name_steps(sorted(set(progress.lost))), []
+            complaints.append(f"this folder lacks {steps} for its exports: only an archive keeps every step")
+            with suppress(OSError):
+                self._save()
+        if complaints:
+            raise UserError(". Also, ".join(complaints))
 
     def stop(self) -> None:
         """Whatever is cut short from now on is done again at the next start."""
         with self._lock:
             self._stopped = True
 
-    def _worker(self, work: Callable[[int], None]) -> Queue[int]:
+    def _worker(self, work: Callable[[int], None], when_idle: Callable[[], None] | None = None) -> Queue[int]:
         def serve() -> None:
             while True:
-                step = steps.get()
+                try:
+                    step = steps.get(timeout=IDLE_SECONDS)
+                except Empty:
+                    if when_idle:
+                        when_idle()
+                    continue
                 try:
                     work(step)
                 except OSError as error:
@@ -194,8 +242,18 @@ class Exporter:
         return self._folder / f"step-{step:08}{self._suffix}"
 
     def _export(self, step: int) -> None:
-        if step < self._skip_below:
+        if step < self._skip_below or step not in self._progress.owed:
             return
+        began = time.monotonic()
+        try:
+            self._write(step)
+        finally:
+            if step in (owed := self._progress.owed):
+                owed.remove(step)
+                owed.insert(0, step)
+                self._retry_at = time.monotonic() + RESTS_PER_FAILURE * (time.monotonic() - began)
+
+    def _write(self, step: int) -> None:
         path = self._path(step)
         export = [sys.executable, "-P", "-m", "swarmgrad", "export", f"--step={step}", str(self._home.path)]
         if not path.exists():
@@ -209,16 +267,33 @@ class Exporter:
             return
         if code:
             # Or exports that are slower than the steps would fall behind until all were pruned.
-            self._skip_below = self._queued
-            self._tell(f"Step {step} was not exported: {complaint or f'exit code {code}'}")
+            self._skip_below = 0 if self._is_finishing else self._queued
+            self._give_reason(step, complaint or f"exit code {code}")
             return
         self._tell(f"Exported step {step} to {path}")
         with self._lock:
-            self._progress.exported = step
+            self._settle(step)
             if self._command:
                 self._progress.unhandled.append(step)
                 self._written.put(step)
             self._save()
+
+    def _give_reason(self, step: int, complaint: str) -> None:
+        is_lacking = f"lacks step {step}" in complaint
+        if step not in self._failed:
+            self._failed.add(step)
+            reason = "this archive has yet to fetch it" if is_lacking and self._is_archive else complaint
+            self._tell(f"Step {step} was not exported: {reason}")
+        if is_lacking and not self._is_archive:
+            with self._lock:
+                self._progress.lost.append(step)
+                self._settle(step)
+                self._save()
+
+    def _settle(self, step: int) -> None:
+        if step in self._progress.owed:  # Or it has been given up meanwhile, with the rest of its course.
+            self._progress.owed.remove(step)
+            self._progress.exported = max(step, self._progress.exported or 0)
 
     def _handle(self, step: int) -> None:
         code, _ = self._run([word.replace("{}", str(self._path(step))) for word in self._command], step)

@@ -8,7 +8,9 @@ from swarmgrad.cli.options import add_home
 
 def configure(parser: ArgumentParser) -> None:
     add_home(parser)
-    parser.epilog = "Stop the peer first. It runs once more, until the ledger records that it has left."
+    parser.epilog = (
+        "Stop the peer first. It runs once more, until it has left and others hold its steps and data."
+    )
 
 
 def run(arguments: Namespace) -> None:

@@ -64,9 +64,9 @@ _SENTENCES = {
     "leaving": "Leaving. Press Ctrl-C to stop at once.",
 }
 _SOURCE_GOES = (
-    "This peer is the source of the data, so keep its folder. Without it, training lasts only if the others "
-    "hold every shard: `swarmgrad status` shows how many each has."
+    "This peer is the source of the data, so keep its folder until `swarmgrad leave` has succeeded."
 )
+_ARCHIVE_GOES = " Only archives keep old steps and replaced data, so keep this folder if you want those."
 _NEWS = {
     "joined": "{who} joined.",
     "left": "{who} left.",
@@ -158,12 +158,14 @@ class Narrator:
         if name == "leaving" and ctx.membership.for_good:
             return "Waiting for a block that records the leave, which can take a step. Ctrl-C gives up."
         if name == "departed" and run.is_source(ctx.options.identity.key) and run.task.disk_bytes:
-            return "" if ctx.view.state.training.ending else _SOURCE_GOES
+            return "" if ctx.view.state.training.ending or ctx.membership.for_good else _SOURCE_GOES
         if name == "stopping":
             return explain_wait(event["wait"])
         if name == "stopped":
+            if event["owes"]:
+                return ""  # The error that follows says what is left undone.
             if event["for_good"]:
-                return "This peer has left the run."
+                return "This peer has left the run." + (_ARCHIVE_GOES if ctx.options.archive else "")
             kept = " The run still counts on this peer's vote, and may pause until it can do without."
             kept = "" if event["seat_released"] else kept
             return kept.strip() if event["reason"] else f"Stopped.{kept} The same command resumes."

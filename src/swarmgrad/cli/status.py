@@ -89,7 +89,9 @@ def _summary(overview: Overview) -> Iterator[tuple[str, str]]:
     step, name = overview.checkpoint
     yield "Model", f"{name[:20]} at step {step:,}, which every member should show for that step"
     if overview.shards:
-        yield "Data", f"this peer holds {overview.shards_held:,} of {overview.shards:,} shards"
+        more = f", and {overview.shards_unchecked:,} more that `swarmgrad verify` can check"
+        held = f"this peer holds {overview.shards_held:,} of {overview.shards:,} shards"
+        yield "Data", held + (more if overview.shards_unchecked else "")
     for number, sentence in enumerate(overview.usage.sentences()):
         yield "" if number or overview.shards else "Data", sentence
     yield from _members(overview)

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import select
 import signal
 import sys
 import time
@@ -34,12 +35,13 @@ from swarmgrad.node.memory import keep_freed_memory
 from swarmgrad.node.net.addresses import run_network, runner, split_address
 from swarmgrad.node.net.gauge import ALLOW_BBR, may_use_bbr
 from swarmgrad.node.setup.capacity import history_needed
-from swarmgrad.node.steward import BREAK_POLL_SECONDS, POLL_SECONDS, Steward
+from swarmgrad.node.steward import BREAK_POLL_SECONDS, POLL_SECONDS, Steward, Unfinished
 from swarmgrad.node.storage.long_log import trim_log
 from swarmgrad.node.usage import Usage, usage_of
 from swarmgrad.terminal import complain, inert
 
 T = TypeVar("T")
+INPUT_SECONDS = 10.0
 PASSING_OPTIONS = "steps", "stay", "dashboard", "tensorboard", "then", "verbose"
 
 
@@ -54,7 +56,7 @@ def take_part(arguments: Namespace) -> NoReturn:
     dashboard = split_address(wanted if ":" in wanted else f"127.0.0.1:{wanted}") if wanted else None
     exports = _exports(arguments)
     if arguments.invite == ["-"]:
-        arguments.invite = [sys.stdin.read(1 << 16)]
+        arguments.invite = _read_invitation(home)
         with suppress(OSError):  # A service has no terminal, and is asked nothing.
             sys.stdin = open("/dev/tty")  # noqa: SIM115
     if not arguments.returning:
@@ -82,19 +84,18 @@ def take_part(arguments: Namespace) -> NoReturn:
 
         _tell(f"The dashboard is at {serve_in_background(home, *dashboard)}")
 
-    breaks = None
+    kept = history_needed(home.run(), home.settings())
+    breaks = Breaks(home, home.settings(), pruned_bytes=kept, returning=arguments.returning)
     if not arguments.for_good:
         with home.locked():
             trim_log(home.events_file, home.settings().log_room)
-        kept = history_needed(home.run(), home.settings())
-        breaks = Breaks(home, home.settings(), pruned_bytes=kept, returning=arguments.returning)
         if breaks.outgrown:
             shrink(home, home.settings().disk_bytes - kept)
         if view := stored_view(home):
             _sit_out(home, partial(reason_to_sit_out, home, home.settings(), home.identity().key, view))
         _sit_out(home, breaks.reason)
 
-    interrupted, usage = False, Usage()
+    interrupted, usage, errors = False, Usage(), list[Exception]()
 
     async def attend(address: Callable[[], str] | None) -> signals.Relay | None:
         nonlocal interrupted, usage
@@ -121,7 +122,10 @@ def take_part(arguments: Namespace) -> NoReturn:
             asyncio.get_running_loop().add_signal_handler(number, obey, number)
         if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
             asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, obey, signal.SIGHUP)
-        await steward.run()
+        try:
+            await steward.run()
+        except Unfinished as debt:
+            errors.append(debt)
         interrupted = steward.interrupted
         if not steward.left_for_a_break:
             if not arguments.for_good:
@@ -132,7 +136,6 @@ def take_part(arguments: Namespace) -> NoReturn:
         await asyncio.sleep(POLL_SECONDS)  # The loop may hold a signal that came before.
         return relay if steward.left_for_a_break else None
 
-    code = 0
     try:
         network = run_network(home.settings(), home.run())
         if network == "internet" and not may_use_bbr():
@@ -151,18 +154,36 @@ def take_part(arguments: Namespace) -> NoReturn:
                 exporter.finish()
         usage.require_enough()
     except Exception as error:
+        errors.append(error)
         narrator.close()
-        code = 2
-        with suppress(OSError):
-            code = complain(error, verbose=arguments.verbose)
     else:
         narrator.close()
         if sentences := usage.sentences() if usage.ended or usage.failed else []:
             _tell(" ".join(sentences))
             narrator.flush()
     end_workers()
+    try:
+        if exporter:
+            exporter.require_all()
+    except UserError as error:
+        errors.append(error)
+    code = 2 if errors else 0
+    with suppress(OSError):
+        for each in errors:
+            code = complain(each, verbose=arguments.verbose)
     # Python's own shutdown aborts if a worker is inside PyTorch. The store needs no closing.
     os._exit(code)
+
+
+def _read_invitation(home: Home) -> list[str]:
+    """A container that is started again gets an input that stays open and empty, and must still resume."""
+    is_enrolled = home.settings_file.exists() and home.run_file.exists()
+    if not is_enrolled or sys.stdin.isatty():
+        return [sys.stdin.read(1 << 16)]
+    if select.select([sys.stdin], [], [], INPUT_SECONDS)[0] and (line := sys.stdin.read(1 << 16)).strip():
+        return [line]
+    _tell("No invitation came on standard input, so the peer in this folder resumes.")
+    return []
 
 
 def _exports(arguments: Namespace) -> tuple[int, Path, list[str]] | None:

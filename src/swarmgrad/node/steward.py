@@ -23,6 +23,10 @@ POLL_SECONDS, BREAK_POLL_SECONDS = 0.05, 1.0
 REPORT_SECONDS = 5.0
 
 
+class Unfinished(UserError):
+    """The peer has stopped in good order, but with work owed."""
+
+
 class Steward:
     """Make it inside a running event loop."""
 
@@ -91,8 +95,9 @@ class Steward:
                 write_number(self._home.path / DATABASE, ASKED, event["height"])
 
     def _on_stop(self, stop: fx.Stop) -> None:
-        if reason := self._explain(stop):
-            self._failure = UserError(reason)
+        # A break's end starts the peer again, with all that it owes.
+        if not (stop.owed and self.left_for_a_break) and (reason := self._explain(stop)):
+            self._failure = (Unfinished if stop.owed else UserError)(reason)
             if stop.turn not in (Turn.BANNED, Turn.QUIT):
                 self.shell.note_failure(self._failure)
 
@@ -104,8 +109,7 @@ class Steward:
                     self._report_data()
                 if self._address and (address := self._address()) != self._ctx.options.address:
                     self._move_to(address)
-                if course in (Course.STAYING, Course.SERVING):
-                    self._consider_a_break()
+                self._consider_a_break(course)
                 await asyncio.sleep(POLL_SECONDS)
         except Exception as error:
             self.shell.crash(error)
@@ -123,16 +127,19 @@ class Steward:
         self._considered = enacted
         return reason_to_sit_out(self._home, self.shell.settings, ctx.options.identity.key, ctx.view)
 
-    def _consider_a_break(self) -> None:
-        if self._breaks and time.monotonic() > self._asked_at + BREAK_POLL_SECONDS:
-            self._asked_at = time.monotonic()
-            self._break_reason = (
-                self._breaks.reason(self.shell.transport.sent_bytes) or self._reason_in_amendments()
-            )
-            if self._break_reason:
-                if not self.left_for_a_break:
-                    self.shell.note("retiring", reason=self._break_reason)
-                self.shell.feed(fx.Leave(reason=self._break_reason))
+    def _consider_a_break(self, course: Course) -> None:
+        """The owner's limits also end the uploads of a peer that is leaving anyway."""
+        if not self._breaks or time.monotonic() <= self._asked_at + BREAK_POLL_SECONDS:
+            return
+        self._asked_at, reason = time.monotonic(), self._breaks.reason(self.shell.transport.sent_bytes)
+        if course in (Course.STAYING, Course.SERVING):
+            if self._for_good:
+                return  # The peer has yet to start.
+            reason = self._break_reason = reason or self._reason_in_amendments()
+            if reason and not self.left_for_a_break:
+                self.shell.note("retiring", reason=reason)
+        if reason and course is not Course.CLOSING:
+            self.shell.feed(fx.Leave(reason=reason))
 
     def _pass_on_invitations(self) -> None:
         if (version := register.version(self._home)) != self._register:

@@ -5,9 +5,10 @@ from math import inf
 
 from swarmgrad.protocol.core import NOBODY, Core
 from swarmgrad.protocol.data import holders
+from swarmgrad.protocol.debts import MOST_WITNESSES, Debts
 from swarmgrad.protocol.effects import Inquire, Leave, Milestone
 from swarmgrad.protocol.follower import Follower
-from swarmgrad.protocol.lifecycle import Course, Turn, Wait
+from swarmgrad.protocol.lifecycle import Course, Owed, Turn, Wait
 from swarmgrad.protocol.lingering import QUIET_SECONDS, SERVING_SECONDS, Lingerer
 from swarmgrad.protocol.network import Network
 from swarmgrad.protocol.rules import revisions, seats
@@ -21,22 +22,26 @@ NOTICEABLE_SECONDS = 8.0
 """The log names what I still wait for after so long."""
 PATIENCE = {Wait.MEMBERSHIP: QUIET_SECONDS, Wait.LINK: 15.0, Wait.PAUSE: 15.0, Wait.WITNESSES: 15.0}
 """A leave for good fails after so long for one of these. For an heir it waits as long as any leaver."""
-MOST_WITNESSES = 7
-"""Of the voters that I have chosen, so many are almost never all hostile."""
+UNWANTED_SECONDS = 10.0
+"""I give up on data once nobody has copied or shown any for so long."""
 
 
 class Leaving:
     """A leaver votes until a block has been committed without its seat, and then serves the last step.
 
     If the run cannot spare its seat, it waits only until the ledger has its notice. The run may then pause.
-    The owner of a peer that leaves for good will delete its key, so that takes the ledger's word.
+    The owner of a peer that leaves for good will delete its key, so that takes the ledger's word, and
+    evidence that others hold its last step and its data.
     """
 
     def __init__(self, ctx: Core, network: Network, follower: Follower) -> None:
         self._ctx, self._network, self._follower = ctx, network, follower
-        self.lingerer = Lingerer(ctx, network.server, follower)
+        self.debts = Debts(ctx, network, follower)
+        self.lingerer = Lingerer(ctx, network.server, follower, self.debts)
         self.wait: Wait | None = None
-        self._reason, self._told = "", set[Wait]()
+        self._reason = ""
+        """Why my owner's limits let me serve no longer."""
+        self._is_break, self._owed, self._told = False, Owed(), set[Wait]()
         self._began = self._since = self._reviewed_at = 0.0
         """When my present course began, and from when its time runs."""
         self._waited = defaultdict[Wait, float](float)
@@ -46,12 +51,12 @@ class Leaving:
 
     def leave(self, order: Leave) -> None:
         ctx, own = self._ctx, self._ctx.membership
-        own.asked_at = max(own.asked_at, order.requested_at)
+        own.asked_at, self._reason = max(own.asked_at, order.requested_at), self._reason or order.reason
         is_stranger = ctx.me == NOBODY and not own.asked_at
         is_alone = ctx.view.seated == {ctx.me} and not ctx.links - ctx.watchers
         is_unneeded = not order.for_good and (is_stranger or is_alone)
         if ctx.life.course is Course.STAYING:
-            self._reason, own.leaving, own.for_good = order.reason, not is_unneeded, order.for_good
+            self._is_break, own.leaving, own.for_good = bool(order.reason), not is_unneeded, order.for_good
             self.wait = Wait.NOTICE
             ctx.note("leaving", reason=order.reason)
         self.turn(Turn.UNNEEDED if is_unneeded else Turn.NOTICE)
@@ -79,17 +84,26 @@ class Leaving:
         ctx, own, before = self._ctx, self._ctx.membership, self._ctx.life.course
         if (course := ctx.life.course_after(turn)) is before:
             return
+        # A second Ctrl-C may come before anybody could answer, and its owner is promised nothing.
+        is_hasty = turn is Turn.QUIT and not own.for_good and self.wait not in self._told
         if (before, turn) in ((Course.LEAVING, Turn.DONE), (Course.STAYING, Turn.UNNEEDED)):
             ctx.note("departed", step=ctx.view.step)
         elif before is Course.CLOSING:
             is_released = ctx.me not in ctx.view.seated
-            ctx.note("stopped", seat_released=is_released, for_good=own.for_good, reason=self._reason)
+            why, owes = self._reason if self._is_break else "", bool(self._owed)
+            ctx.note("stopped", seat_released=is_released, for_good=own.for_good, reason=why, owes=owes)
         elif course is Course.SERVING:
             self.lingerer.begin()
         elif before is Course.SERVING:
             self.lingerer.end()
-        reason = revisions.what_to_install(ctx.view.state) if turn is Turn.OUTDATED else ""
-        ctx.turn(turn, self.wait if own.for_good and before is Course.LEAVING else None, reason)
+            self._owed = self.debts.to_the_archive
+        elif before is Course.RELEASED and not self._is_break and not is_hasty:
+            self._owed = self.debts.to_the_run(*self._last)
+        reason = revisions.what_to_install(ctx.view.state) if turn is Turn.OUTDATED else self._reason
+        is_unfinished = own.for_good and (
+            before is Course.LEAVING or (before, turn) == (Course.RELEASED, Turn.QUIT)
+        )
+        ctx.turn(turn, (self.wait or Wait.LAST_STEP) if is_unfinished else None, reason, self._owed)
         self._began = self._since = self._reviewed_at = ctx.now
         self._last = ctx.view.last_height, ctx.view.step
 
@@ -204,43 +218,64 @@ class Leaving:
 
     def _wait_to_pass_on(self) -> Wait | None:
         """The voters who stay may lack my last block, the last step, or data that only I hold."""
-        ctx, (height, step) = self._ctx, self._last
+        for_step, for_data = self._wait_for_step(), self._wait_for_data()
+        return for_data or for_step
+
+    def _wait_for_step(self) -> Wait | None:
+        ctx, debts, (height, step) = self._ctx, self.debts, self._last
         linked = ctx.links & ctx.view.voters
         if ctx.now > self._began + QUIET_SECONDS:
             linked = set(filter(ctx.is_lively, linked))
-        lacking = self.lingerer.lacking(linked, height, step, held=True)
+        lacking, is_held = debts.lacking(linked, height, step, held=True), debts.is_held(height, step)
+        if ctx.membership.for_good and not is_held:
+            lacking = debts.lacking((peer for peer in ctx.links if peer >= 0), height, step, held=True)
+            distant = debts.lacking(debts.heirs - ctx.links, height, step, held=True)
+            self._follower.poll.poll(
+                ctx.random.sample(distant, min(len(distant), MOST_WITNESSES)), detour=True
+            )
+        elif not lacking or len(linked) - len(lacking) >= ctx.view.quorum or debts.has_been_passed(step):
+            return None
         self._follower.greet(lacking)
-        if self._hands_over_data():
-            if ctx.options.data_bytes is None:  # A source or an archive stays for as long as it takes.
-                self._since = max(self._since, self._network.server.heirs.copied_at)
-            return Wait.DATA
-        if not lacking or len(linked) - len(lacking) >= ctx.view.quorum or self._has_been_passed(step):
+        if self._reason and not self._is_break and ctx.now >= self._began + QUIET_SECONDS:
             return None
         # They may only pretend to lack something, and my owner's limits may call for this break.
-        if not self._reason and ctx.now < self._began + SERVING_SECONDS:
+        if not (is_held or self._reason) and ctx.now < self._began + SERVING_SECONDS:
             self._since = max(self._since, self.lingerer.wanted_at(lacking))
         return Wait.LAST_STEP
 
-    def _has_been_passed(self, step: int) -> bool:
-        """Whether a quorum has stored a later step. Its honest signers have this one too, and one stays."""
-        view, state = self._ctx.view, self._ctx.view.state
-        stayers = view.quorum - len(view.voters & (view.membership.away | {self._ctx.me}))
-        return view.step > step and state.training.stepped_at > state.seated_at and stayers > view.hostile
+    def _wait_for_data(self) -> Wait | None:
+        """Not before a break, which an owner's limits call for. A stop relies on a source that stays."""
+        ctx, heirs, audit = self._ctx, self._network.server.heirs, self.debts.audit
+        heirs.shards, for_good = self._network.loader.needed, ctx.membership.for_good
+        sources = set(ctx.view.rules.sources) - ctx.view.membership.away - ctx.down - {ctx.me}
+        keeps_all = ctx.options.data_bytes is None
+        is_spare = sources and not (keeps_all or for_good or audit.has_begun)
+        if self._is_break or ctx.has_ended or not heirs.shards or is_spare:
+            return None
+        audit.review()
+        is_sending = not self.lingerer.sending_to.isdisjoint(heirs.asked)
+        if audit.unheld or (keeps_all and audit.scarce):
+            self._since = max(self._since, heirs.copied_at, audit.gained_at)
+        if is_sending or ctx.now < heirs.copied_at + QUIET_SECONDS:
+            return None if self._reason else Wait.DATA
+        if audit.unheld or not audit.is_listed:
+            return self._wait_for_receipts()
+        # The next keepers have only just learnt that my share has passed to them.
+        is_keeper = ctx.options.address and ctx.data_share < 1 <= holders.ring(ctx.view).copies(
+            ctx.data_share
+        )
+        return Wait.DATA if is_keeper and not sources and ctx.now < self._began + QUIET_SECONDS else None
 
-    def _hands_over_data(self) -> bool:
-        """Not before a break, which an owner's limits call for. A volunteer need not if a source stays."""
-        ctx, heirs, view = self._ctx, self._network.server.heirs, self._ctx.view
-        if self._reason or ctx.has_ended:
-            return False
-        asked_at = heirs.copied_at
-        if ctx.options.data_bytes is not None:
-            if not ctx.links.intersection(view.rules.sources) <= view.membership.away:
-                return False
-            if ctx.data_share < 1:
-                if not ctx.options.address or holders.ring(view).copies(ctx.data_share) < 1:
-                    return False
-                asked_at = max(asked_at, self._since)  # The next keepers have only just learned of it.
-        return not self.lingerer.sending_to.isdisjoint(heirs.asked) or ctx.now < asked_at + QUIET_SECONDS
+    def _wait_for_receipts(self) -> Wait | None:
+        """Once the keepers have copied their own shares, I ask them to take the rest."""
+        ctx, audit = self._ctx, self.debts.audit
+        moved_at = max(self._began, self._network.server.heirs.copied_at, audit.gained_at, audit.pleaded_at)
+        if ctx.now >= moved_at + QUIET_SECONDS and audit.is_answered(moved_at, ctx.now - QUIET_SECONDS):
+            if ctx.now >= moved_at + UNWANTED_SECONDS:
+                return None
+            if not self._reason:
+                audit.plead()
+        return Wait.RECEIPTS if ctx.membership.for_good or self.debts.is_data_refused else None
 
     def _wait_to_close(self) -> Wait | None:
         """A folder that lacks a step of its ledger can found no successor."""

@@ -1,8 +1,9 @@
-"""After the last step, a peer stays for the members that lack the model."""
+"""After the last step, a peer stays for the members that lack the model, and for its archive's gaps."""
 
-from collections.abc import Iterable
+from collections.abc import Collection
 
 from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.debts import Debts
 from swarmgrad.protocol.follower import Follower
 from swarmgrad.protocol.lifecycle import Wait
 from swarmgrad.protocol.net.serving import Server
@@ -20,55 +21,49 @@ LATELY_SECONDS = 3600
 
 
 class Lingerer:
-    def __init__(self, ctx: Core, server: Server, follower: Follower) -> None:
-        self._ctx, self._server, self._follower = ctx, server, follower
+    def __init__(self, ctx: Core, server: Server, follower: Follower, debts: Debts) -> None:
+        self._ctx, self._server, self._follower, self._debts = ctx, server, follower, debts
         self.sending_to: frozenset[PeerId] = frozenset()
         """The peers whose uploads my host would cut short if it exited now."""
         self._served_at = 0.0
         self._is_expecting = False
 
-    def lacking(self, peers: Iterable[PeerId], height: int, step: int, *, held: bool = False) -> list[PeerId]:
-        """Those of these that have not told me that their disks and their models have come so far.
-
-        With `held`, a step counts before it is applied, which may have to wait for a long gradient.
-        """
-        latest = self._follower.poll.latest
-        return [
-            peer
-            for peer in sorted(peers)
-            if (said := latest.get(peer)) is None
-            or said.saved_height < height
-            or (said.held_step if held else said.model_step) < step
-        ]
-
-    def wanted_at(self, peers: Iterable[PeerId]) -> float:
-        """Now if I am sending to one of these, and otherwise when anybody last asked me for a blob."""
-        return self._server.asked_at if self.sending_to.isdisjoint(peers) else self._ctx.now
+    def wanted_at(self, peers: Collection[PeerId]) -> float:
+        """Now if I am sending to one of these, and otherwise when one of them last asked me for anything."""
+        asked_at = max((self._server.asked_by.get(peer, 0.0) for peer in peers), default=0.0)
+        return asked_at if self.sending_to.isdisjoint(peers) else self._ctx.now
 
     def begin(self) -> None:
         ctx, self._served_at = self._ctx, self._ctx.now
         ctx.note("lingering", step=ctx.view.step, stay=ctx.options.stay)
         # Or they could take my exit for a crash, and wait for me.
         self._follower.greet(self._neighbours)
+        if ctx.options.archive:
+            self._debts.survey.begin()
 
     def end(self) -> None:
-        if not self._ctx.options.stay and (absent := self._absent()):
+        if not self._ctx.options.stay and (absent := sorted({*self._absent(), *self._behind()})):
             self._ctx.note("left_behind", peers=absent)
 
     @property
     def _neighbours(self) -> list[PeerId]:
         return sorted(peer for peer in self._ctx.links - self._ctx.view.membership.banned if peer >= 0)
 
+    def _behind(self) -> list[PeerId]:
+        return self._debts.lacking(self._neighbours, self._ctx.view.last_height, self._ctx.view.step)
+
     def wait(self, since: float) -> Wait | None:
         ctx = self._ctx
-        if behind := self.lacking(self._neighbours, ctx.view.last_height, ctx.view.step):
-            self._served_at = max(self._served_at, self.wanted_at(behind))
+        # A neighbour that has the model may be an archive with gaps.
+        behind, self._served_at = self._behind(), max(self._served_at, self.wanted_at(self._neighbours))
         if ctx.now < min(self._served_at + LINGER_SECONDS, since + SERVING_SECONDS):
             if behind:
                 self._follower.greet(behind)
                 return Wait.LAST_STEP
-            if ctx.now < max(since, self._server.asked_at) + QUIET_SECONDS:
+            if ctx.now < max(since, self.wanted_at(ctx.links)) + QUIET_SECONDS:
                 return Wait.QUIET
+        if self._debts.is_filling_archive(since):
+            return Wait.GAPS
         left, roll = since + ABSENT_SECONDS - ctx.now, ctx.view.state.roll
         lately = [
             peer for peer in self._absent() if roll.heard[peer] >= ctx.view.state.clock - LATELY_SECONDS
@@ -86,4 +81,4 @@ class Lingerer:
         ctx, roll = self._ctx, self._ctx.view.state.roll
         # The ledger does not show yet that a neighbour has crashed in its last blocks.
         gone = (ctx.view.membership.away | ctx.down).difference(roll.former, roll.banned, [ctx.me])
-        return self.lacking(gone, 0, ctx.view.step)
+        return self._debts.lacking(gone, 0, ctx.view.step)

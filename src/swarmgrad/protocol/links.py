@@ -5,7 +5,7 @@ from heapq import nsmallest
 
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.effects import Connect
-from swarmgrad.protocol.lifecycle import Course
+from swarmgrad.protocol.lifecycle import Course, Standing
 from swarmgrad.protocol.net.addresses import Addresses
 from swarmgrad.protocol.net.punching import Puncher
 from swarmgrad.protocol.net.routing import Router, stand_ins
@@ -39,7 +39,7 @@ class Links:
         self._request = Connect(frozenset(), [], searching=False)
         self._hosts: set[PeerId] = set()
         self.lacks_quorum = False
-        """Too few voters answer for any block."""
+        """Too few voters answer and may vote for any block."""
         self._reason, self._is_lost = "", False
         """Why the run is paused, and whether other links might end that."""
         self._step = -1, 0.0
@@ -121,7 +121,7 @@ class Links:
             missing |= ctx.down & view.voters & view.dialable if not sought else set()
             reason = self._cause(complaint, poll, missing)
         # A leaver gives up on this, so it must not follow from a short loss of links.
-        self.lacks_quorum = (self.is_stalled or is_out) and len(view.voters - missing) < view.quorum
+        self.lacks_quorum = (self.is_stalled or is_out) and len(self._able(poll) - missing) < view.quorum
         # After the last block no stall shows that the ledger's addresses are out of date.
         is_stranded = ctx.has_ended and ctx.life.course is Course.STAYING
         self._is_lost = bool(reason) or self.is_stalled or is_out or is_stranded
@@ -137,6 +137,12 @@ class Links:
             ctx.note("paused" if reason else "unpaused", reason=reason, links=len(ctx.links), missing=absent)
         if self._is_lost or not ctx.seated:
             self.update()
+
+    def _able(self, poll: StatusPoll) -> frozenset[PeerId]:
+        """The voters whose disks are neither lost nor full, as far as I know."""
+        ctx = self._ctx
+        lost = poll.blank | {ctx.me} if ctx.life.standing is Standing.LOST else poll.blank
+        return ctx.view.voters - lost - (poll.unsaved if self.is_stalled else set())
 
     def _cause(self, complaint: str, poll: StatusPoll, missing: set[PeerId]) -> str:
         ctx, view = self._ctx, self._ctx.view

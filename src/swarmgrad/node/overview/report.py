@@ -184,8 +184,11 @@ class Overview(Struct, frozen=True, kw_only=True):
     crews: Crews
     resources: Resources | None
     shards: int = 0
-    """Those of the present data."""
+    """Those of the present data, and of a pending amendment's."""
     shards_held: int = 0
+    """Those that this folder holds, and that have been read and found sound."""
+    shards_unchecked: int = 0
+    """Further ones that it holds, which there was no time to read."""
     usage: Usage = Usage()
     """Which batches the run has used and left out."""
 

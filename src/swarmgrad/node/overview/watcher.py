@@ -17,10 +17,12 @@ from swarmgrad.node.overview.chain import AVERAGED_STEPS, Chain, teams
 from swarmgrad.node.overview.log import STALLED, Log
 from swarmgrad.node.overview.own_work import contribution
 from swarmgrad.node.overview.report import IF_ENDED, Condition, Overview
+from swarmgrad.node.overview.shards import Shards
 from swarmgrad.node.overview.timing import PHASES
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.usage import Usage, expected_steps, usage_of
+from swarmgrad.protocol.data import holders
 from swarmgrad.protocol.quorums import fewest_voters
 from swarmgrad.protocol.rules import roll, stalls
 from swarmgrad.protocol.types.run import PeerId, TaskSpec
@@ -65,7 +67,7 @@ class Watcher:
         self._home = home
         self._store: Store | None = None
         self._opened_as: object = None
-        self._settings = Settings()
+        self._settings, self._shards = Settings(), Shards(home.shards)
         self._begin()
 
     def _begin(self) -> None:
@@ -161,6 +163,7 @@ class Watcher:
         takes_part = condition in ("training", "waiting", "paused")
         phases = PHASES if steps and not self._settings.watching else ()  # A watcher sees only whole steps.
         answers = read_answers(self._home, view.domain.run_id)
+        held = self._shards.count(shards := holders.needed(view))
         return Overview(
             name=view.run.name,
             run_id=view.domain.run_id.hex(),
@@ -197,8 +200,9 @@ class Watcher:
             recent_steps=list(log.steps),
             crews=chain.crews(),
             resources=log.resources,
-            shards=len(shards := {name.hex() for name in view.run.task.shard_names}),
-            shards_held=len(shards.intersection(path.name for path in self._home.shards.glob("*"))),
+            shards=len(shards),
+            shards_held=held.sound,
+            shards_unchecked=held.unchecked,
             usage=usage,
             quorum=view.quorum,
             roll=len(roll.members(view.state)),

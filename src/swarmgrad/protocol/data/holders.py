@@ -11,8 +11,9 @@ from itertools import takewhile
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.view import View
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import PeerId, TaskSpec
 
 KEEPERS = 3
 """The members that keep each shard."""
@@ -63,6 +64,17 @@ class Ring:
 
 
 _ring = lru_cache(maxsize=4)(Ring)
+
+
+def coming(view: View) -> TaskSpec:
+    """The task as the pending amendment would have it, or else as it is."""
+    pending = view.state.amendments.pending
+    return (amending.proposed(view.run, view.state, pending.motion) if pending else view.run).task
+
+
+def needed(view: View) -> dict[bytes, None]:
+    """The shards that training needs now, or will need after the pending amendment, in their order."""
+    return dict.fromkeys([*view.run.task.shard_names, *coming(view).shard_names])
 
 
 def ring(view: View) -> Ring:

@@ -78,7 +78,23 @@ class Loader:
         """I have lost blocks, and hold data that they may have brought. It must not make way for older."""
         self._stocking: set[bytes] = set()
         """The shards that have left the queue and not yet come."""
+        self._sought: set[PeerId] = set()
+        """Those who may hold the shards that I cannot leave yet."""
+        self.gained_at = 0.0
+        """When a shard that I keep last came."""
+        self._amendment: tuple[int, bytes, bool] | None = None
         self._plan_afresh()
+        self._follow_amendments()
+
+    def _follow_amendments(self) -> None:
+        """An archive fetches new data once its amendment has passed, so that the organizer may go."""
+        ctx, record = self._ctx, self._ctx.view.state.amendments
+        name, has_passed = (record.pending.name, record.pending.passed) if record.pending else (b"", False)
+        if (news := (record.changed_at, name, has_passed)) != self._amendment:
+            self._amendment, self._coming = news, holders.coming(ctx.view)
+            self.needed = holders.needed(ctx.view)
+            self._early = set(self._coming.shard_names if ctx.options.archive and has_passed else ())
+            self._queue += sorted(self._early)
 
     def _plan_afresh(self) -> None:
         self._task = task = self._ctx.view.run.task
@@ -90,6 +106,9 @@ class Loader:
         """The shards that I keep: all of them, or my share if they do not all fit."""
         self._queue: deque[bytes] = deque()
         """Those of them that I have yet to fetch."""
+        self._adopted: dict[bytes, PeerId] = {}
+        """Further shards, each with the leaver who has found no other keeper for it."""
+        self._amendment = None
         self._since = self._ctx.view.run.data_since
         versions = self._ctx.view.run.versions if self._ctx.options.archive and self._room == 1 else []
         replaced = (old.task for new, old in pairwise(versions) if not old.task.has_data_of(new.task))
@@ -118,6 +137,39 @@ class Loader:
             self._plan_spares()
             self._ctx.forever.run(ListData(self._spares, self._task, trim=not lost), listed)
 
+    def list_held(self, then: Callable[[set[bytes]], None]) -> None:
+        """All the files on my disk. One that I could not read may still be a last copy."""
+        self._ctx.forever.run(ListData(self._spares, self._task, trim=False), then)
+
+    @property
+    def lacking(self) -> int:
+        """How many of the shards that I keep are not on my disk."""
+        return len(self._spares.difference(self._held or ()))
+
+    def relies_on(self, peer: PeerId, name: bytes) -> bool:
+        """Whether I may delete my copy of a shard, on the strength of that member's."""
+        return name not in self._spares and peer in self.custody.shown.get(name, ())
+
+    def seek(self, names: Sequence[bytes]) -> None:
+        """Keep links to those who should hold these shards."""
+        view, numbers = self._ctx.view, [self._number_of(name) for name in names]
+        keepers = (holders.ring(view).keepers(each, self._shards) for each in numbers if each is not None)
+        if (sought := set(view.rules.sources if names else ()).union(*keepers)) != self._sought:
+            self._sought = sought
+            self._relink()
+
+    def adopt(self, name: bytes, giver: PeerId) -> None:
+        """Keep a leaver's shard if there is room. One that may return fills no disks that cannot hold all."""
+        ctx = self._ctx
+        is_worth_it = ctx.view.has_left(giver) or (giver in ctx.view.membership.away and self._keepers_hold)
+        # Room is set aside for the files that cannot give way.
+        is_taken = is_worth_it if self._can_give_way(name) else name in self._places
+        if is_taken and not ctx.membership.leaving:
+            if name not in self._adopted:
+                self._queue.append(name)
+            self._adopted[name] = giver
+            self._stock()
+
     def _is_known(self, name: bytes) -> bool:
         return bool(self._dataset_with(merkle.part_named(name))) or name in self._places
 
@@ -126,7 +178,7 @@ class Loader:
         late = {peer for order in self._orders.values() if order.late for peer in order.holders}
         standing = *self._ctx.view.run.rules.sources, *self._helpers
         fetching = self._orders or self._room < 1 or (self._sampling and self._sampling.open)
-        peers = late.union(self.custody.asked, standing if fetching else ())
+        peers = late.union(self.custody.asked, self._sought, standing if fetching else ())
         # While my ledger is behind, a giver may be a guest to me, and then I know no address for it.
         return {peer for peer in peers if peer >= 0}
 
@@ -187,7 +239,7 @@ class Loader:
 
     def _dataset_with(self, part: merkle.Part | None) -> Dataset | None:
         """Of any version of the run, since a trial may need earlier data."""
-        known = (run.task.dataset for run in self._ctx.view.run.versions)
+        known = (*(run.task.dataset for run in self._ctx.view.run.versions), self._coming.dataset)
         return next((each for each in known if each and part and each.root == part.root), None)
 
     def sample(self, task: TaskSpec, scope: Scope, then: Callable[[], None]) -> None:
@@ -231,6 +283,8 @@ class Loader:
         same_data = self._since == run.data_since and self._task.has_data_of(run.task)
         if not same_data or self._room != self._ctx.data_share:
             self._plan_afresh()
+        self._follow_amendments()
+        self._adopted = {name: giver for name, giver in self._adopted.items() if giver in self._ctx.links}
         if self._in_doubt and self._ctx.life.resumed:
             self._in_doubt = False
             self.start()
@@ -249,7 +303,7 @@ class Loader:
         return self._ring is not None and self._ring.copies(self._room) >= 1
 
     def _is_wanted(self, name: bytes) -> bool:
-        return name in self._spares or name in self._earlier
+        return any(name in names for names in (self._spares, self._earlier, self._early, self._adopted))
 
     def _plan_spares(self) -> None:
         """Spare copies let the data outlive its sources."""
@@ -294,7 +348,8 @@ class Loader:
                 continue
             if self._has_room():
                 self._stocking.add(name)
-                self._order(name, bulk=True).scope.after(STOCK_SECONDS, partial(give_way, name))
+                giver = [self._adopted[name]] if name in self._adopted else []
+                self._order(name, first=giver, bulk=True).scope.after(STOCK_SECONDS, partial(give_way, name))
             elif name in self._spares or self.custody.present(self._ctx.view.run.rules.sources):
                 self._queue.appendleft(name)
                 return self._seek_room()
@@ -420,6 +475,7 @@ class Loader:
 
         def shelved(dropped: list[bytes]) -> None:
             if self._held is not None:
+                self.gained_at = ctx.now if name in self._spares else self.gained_at
                 self._held.add(name)
                 self._held.difference_update(dropped)
             for gone in dropped:

@@ -4,6 +4,7 @@ A request shows that, since a copy is a shard and a job needs batches. It does n
 files.
 """
 
+from collections.abc import Collection
 from math import inf
 
 from swarmgrad.protocol.core import Core
@@ -21,6 +22,8 @@ class Heirs:
         """Who has asked for which shards since my notice, and after how many others."""
         self._forgotten: dict[PeerId, set[bytes]] = {}
         self.copied_at = -inf
+        self.shards: Collection[bytes] = ()
+        """Those that I hand over, which may include the data of a pending amendment."""
 
     def want(self, member: PeerId, shard: bytes) -> None:
         ctx = self._ctx

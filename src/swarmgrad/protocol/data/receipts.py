@@ -1,0 +1,77 @@
+"""Telling a leaver which shards are sound on my disk, and taking over those that nobody else has.
+
+Both requests are for blobs whose bytes follow from a shard's name. So they need no message of their own, and
+a release that does not know them answers that it lacks the blob.
+"""
+
+from collections import deque
+from collections.abc import Collection
+from functools import partial
+
+from swarmgrad.crypto.hashing import Blob, derive
+from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.core_jobs import ReadBlobs
+from swarmgrad.protocol.data.loader import Loader
+from swarmgrad.protocol.types.net_messages import Give, Lack
+from swarmgrad.protocol.types.run import PeerId
+
+OPEN_REQUESTS = 256
+"""The most that one leaver has with one member."""
+
+
+def receipt(name: bytes) -> Blob:
+    """Whoever sends this has just read and checked that shard. For the run's id, it gives receipts at all."""
+    return Blob.of(b"held:" + name)
+
+
+def plea(name: bytes) -> bytes:
+    """Whoever wants this asks me to keep that shard."""
+    return derive("keep", name)
+
+
+class Receipts:
+    def __init__(self, ctx: Core, loader: Loader) -> None:
+        self._ctx, self._loader = ctx, loader
+        self._shards: Collection[bytes] = ()
+        self._receipts: dict[bytes, bytes] = {}
+        self._pleas: dict[bytes, bytes] = {}
+        self._waiting: dict[PeerId, deque[bytes]] = {}
+        """In the order of their turns."""
+        self._is_reading = False
+
+    def takes(self, sender: PeerId, digest: bytes) -> bool:
+        """Whether a member's request is for a receipt, or is a plea."""
+        ctx, hello = self._ctx, receipt(self._ctx.view.domain.run_id)
+        if (shards := self._loader.needed) is not self._shards:
+            self._shards, self._pleas = shards, {plea(name): name for name in shards}
+            self._receipts = {receipt(name).digest: name for name in shards}
+        if digest == hello.digest:
+            ctx.send([sender], Give(), hello)
+        elif digest in self._pleas:
+            self._loader.adopt(self._pleas[digest], sender)
+        elif digest not in self._receipts:
+            return False
+        elif ctx.membership.for_good or len(self._waiting.get(sender, ())) >= OPEN_REQUESTS:
+            ctx.send([sender], Lack(digest))
+        else:
+            self._waiting.setdefault(sender, deque()).append(self._receipts[digest])
+            if not self._is_reading:
+                self._read()
+        return True
+
+    def _read(self) -> None:
+        self._is_reading = bool(self._waiting)
+        if self._is_reading:
+            names = self._waiting.pop(peer := next(iter(self._waiting)))
+            name = names.popleft()
+            self._waiting |= {peer: names} if names else {}
+            self._ctx.forever.run(ReadBlobs([name]), partial(self._answer, peer, name, self._ctx.now))
+
+    def _answer(self, peer: PeerId, name: bytes, began: float, found: list[Blob | None]) -> None:
+        ctx = self._ctx
+        # Any member may ask without end, so the disk rests for as long as it has worked.
+        ctx.forever.after(ctx.now - began if found[0] else 0, self._read)
+        if found[0] and not self._loader.relies_on(peer, name):
+            ctx.send([peer], Give(), receipt(name))
+        else:
+            ctx.send([peer], Lack(receipt(name).digest))

@@ -1,0 +1,295 @@
+"""A peer stops in silence only on evidence that it owes nothing. Otherwise it names what is left undone."""
+
+import random
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+
+from swarmgrad.cli.endings import explain
+from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.node.storage.shelf import is_right
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.core_jobs import Queue, Shelve
+from swarmgrad.protocol.data.receipts import Receipts
+from swarmgrad.protocol.leaving import LEAVE_SECONDS
+from swarmgrad.protocol.types.amendments import Change, Data, Motion
+from swarmgrad.protocol.types.net_messages import Want
+from swarmgrad.protocol.types.records import encode
+from swarmgrad.tasks.registry import prepare_task
+
+from .test_last_copies import BATCH_BYTES, SHARDS, Swarm
+from .test_leaving import set_pace
+
+ALL = 1 << 30
+
+
+def complaint(swarm, host, order, seconds=600):
+    """What the command says as it fails, or nothing if it succeeds."""
+    if host.peer is None:
+        swarm.start(host)
+    swarm.feed(host, order)
+    assert swarm.run_until(lambda: host.stop, seconds)
+    return explain(host.stop)
+
+
+def leave(swarm, host):
+    return complaint(swarm, host, fx.Leave(for_good=True))
+
+
+def without_model(swarm, host):
+    """Its task takes for ever to build. Returns what ends that."""
+    work = swarm._work
+    swarm._work = lambda each, queue: None if (each, queue) == (host, Queue.MODEL) else work(each, queue)
+
+    def release():
+        swarm._work = work
+        work(host, Queue.MODEL)
+
+    return release
+
+
+@pytest.mark.parametrize("fate", ["slow", "killed", "frozen", "interrupted"])
+def test_the_last_member_with_the_model_does_not_leave_it_to_an_heir_that_lacks_it(fate):
+    swarm = WatchedSwarm(3)
+    first, second, heir = swarm.hosts
+    swarm.advance(3, swarm.hosts)
+    swarm.leave([heir], 30)
+    swarm.advance(20)
+    swarm.leave([first], 30)
+    release = without_model(swarm, heir)
+    swarm.start(heir)
+    swarm.start(first)
+    swarm.feed(first, fx.Leave(for_good=True))
+    swarm.expect(lambda: len(swarm.noted("departed", first)) == 2)
+    swarm.restart([second])
+    swarm.feed(second, fx.Leave(for_good=True))
+    swarm.expect(lambda: swarm.noted("departed", second))
+    match fate:
+        case "killed":
+            swarm.crash(heir)
+        case "frozen":
+            swarm.pause(heir)
+        case "interrupted":
+            swarm.feed(second, fx.Quit())
+    swarm.expect(lambda: first.stop and second.stop, 2 * LEAVE_SECONDS)
+    assert f"hold step {swarm.step}. Keep its folder" in explain(second.stop)
+
+    swarm.resume(heir) if heir.peer else swarm.start(heir)
+    release()
+    assert leave(swarm, second) == ""
+    swarm.advance(3, [heir])
+
+
+def test_a_founder_does_not_leave_before_anybody_has_the_first_model():
+    swarm = WatchedSwarm(2, rules={"min_peers": 5}, floats=4096)
+    founder, heir = swarm.hosts
+    release = without_model(swarm, heir)
+    swarm.restart([heir])
+    assert "hold step 0. Keep its folder" in leave(swarm, founder)
+    release()
+    assert leave(swarm, founder) == ""
+
+
+def test_after_the_end_the_last_two_members_do_not_leave_on_each_others_word():
+    swarm = WatchedSwarm(3, steps=8)
+    swarm.expect(lambda: len(swarm.noted("finished")) == 3)
+    swarm.restart(swarm.hosts[:1])
+    assert leave(swarm, swarm.hosts[0]) == ""
+    swarm.restart(last := swarm.hosts[1:])
+    for host in last:
+        swarm.feed(host, fx.Leave(for_good=True))
+    swarm.expect(lambda: all(host.stop for host in last), 2 * LEAVE_SECONDS)
+    assert all("hold step 8. Keep its folder" in explain(host.stop) for host in last)
+
+
+@pytest.fixture
+def start(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
+    monkeypatch.setattr("swarmgrad.tasks.shards.SHARD_LEVEL", 4)
+    return lambda *given: Swarm(tmp_path, *given)
+
+
+def sound(swarm, hosts):
+    paths = [path for host in hosts for path in swarm.folder_of(host).glob("*") if path.name in swarm.names]
+    return {path.name for path in paths if is_right(bytes.fromhex(path.name), path.read_bytes())}
+
+
+def spoil(path):
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_history_of_leaves_loses_a_shard_with_a_folder_that_may_be_deleted(start, seed):
+    """Disks are of any size, lines are slow, copies rot, and members crash while others leave."""
+    chance = random.Random(seed)
+    swarm = start([chance.choice([0.1, 0.3, 0.7, 1.1]) for _ in range(5)], chance.sample(range(3, 6), 1))
+    assert swarm.trains(3)
+    kept, outcomes = list(swarm.hosts), set()
+    for host in swarm.hosts[0], *chance.sample(swarm.hosts[1:], 4):
+        other = chance.choice([each for each in kept if each is not host])
+        if rotting := sorted(swarm.folder_of(other).glob("006d6b6c04*")) if other.number else []:
+            spoil(chance.choice(rotting))
+        host.profile.upload_bytes_per_second = chance.choice([10_000, 1e9])
+        if chance.random() < 0.3:
+            swarm.at(chance.uniform(0, 5), lambda other=other: swarm.crash(other))
+        before = sound(swarm, kept)
+        outcomes.add(said := leave(swarm, host))
+        if not said:
+            kept.remove(host)
+            assert sound(swarm, kept) >= before
+        swarm.wait(5)
+        for each in kept:
+            each.profile.upload_bytes_per_second = 1e9
+            if each.peer is None:
+                swarm.start(each)
+        swarm.wait(5)
+    assert all("Keep its folder" in said for said in outcomes - {""})
+
+
+@pytest.mark.parametrize("for_good", [False, True])
+def test_a_volunteer_with_the_only_copy_stays_for_as_long_as_the_copying_takes(start, monkeypatch, for_good):
+    swarm = start([1.1, 0.03, 0.03, 1.1])
+    source, keeper, *_, heir = swarm.hosts
+    swarm.crash(heir)
+    assert swarm.trains(5) and leave(swarm, source) == ""
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 20
+    finish, began = swarm._finish, swarm.now
+
+    def slowly(host, request):
+        if host is heir and isinstance(request.job, Shelve):
+            swarm.at(2.5, lambda: finish(host, request))
+        else:
+            finish(host, request)
+
+    monkeypatch.setattr(swarm, "_finish", slowly)
+    swarm.start(heir)
+    assert complaint(swarm, keeper, fx.Leave(for_good)) == "" and swarm.now > began + LEAVE_SECONDS
+    assert sound(swarm, swarm.up) == swarm.names
+
+
+@pytest.mark.parametrize("for_good", [False, True])
+def test_a_source_names_the_shards_that_nobody_has_room_for(start, for_good):
+    swarm = start([0.1] * 3)
+    assert swarm.trains(3)
+    said = complaint(swarm, swarm.hosts[0], fx.Leave(for_good), LEAVE_SECONDS)
+    unheld = SHARDS - len(sound(swarm, swarm.up))
+    assert unheld and f"a sound copy of {unheld} of its shards. Keep its folder" in said
+
+
+@pytest.mark.parametrize(
+    ("shares", "for_good"), [([0.68] * 2 + [0.13] * 5, False), ([0.5] + [0.13] * 6, True)], ids=str
+)
+def test_unequal_disks_hold_all_the_data_between_them(start, shares, for_good):
+    swarm = start(shares)
+    assert swarm.trains(10) and sound(swarm, swarm.hosts[1:]) != swarm.names
+    assert complaint(swarm, swarm.hosts[0], fx.Leave(for_good)) == ""
+    assert sound(swarm, swarm.up) == swarm.names and swarm.trains(5)
+
+
+@pytest.mark.parametrize("gives_receipts", [True, False], ids=["this release", "an earlier one"])
+@pytest.mark.parametrize("damaged", [False, True])
+def test_a_damaged_copy_does_not_count(start, monkeypatch, damaged, gives_receipts):
+    swarm = start([1.1])
+    source, keeper = swarm.hosts
+    assert swarm.trains(5) and sound(swarm, [keeper]) == swarm.names
+    if not gives_receipts:
+        monkeypatch.setattr(Receipts, "takes", lambda *_: False)
+    if damaged:  # A simulated shelf does not fetch it again.
+        spoil(swarm.folder_of(keeper) / min(swarm.names))
+    said = leave(swarm, source)
+    assert "a sound copy of 1 of its shards" in said if damaged else said == ""
+
+
+def test_a_limit_that_is_reached_during_a_handover_ends_it(start):
+    swarm = start([0.03] * 2)
+    source = swarm.hosts[0]
+    source.profile.upload_bytes_per_second = 20_000
+    heir = swarm.join(Profile(0.5, data_bytes=ALL))
+    assert swarm.run_until(lambda: heir.peer.ctx.me >= 0 and sound(swarm, [heir]), 300)
+    swarm.feed(source, fx.Leave())
+    assert swarm.run_until(lambda: {"wait": "data"} in swarm.noted("stopping", source), 60)
+    said = complaint(swarm, source, fx.Leave(reason="it has used its upload"), 2)
+    assert "of its shards (it serves no longer, as it has used its upload). Keep its folder" in said
+
+
+@pytest.mark.parametrize("archive", [False, True])
+def test_scheduled_data_is_handed_over_or_named(start, tmp_path, archive):
+    swarm = start([3, 1.1, 1.1])
+    source, heir, *_ = swarm.hosts
+    heir.peer.ctx.options = replace(heir.peer.ctx.options, archive=archive)
+    assert swarm.trains(3)
+    (tmp_path / "new").write_bytes(random.Random(1).randbytes(BATCH_BYTES * 161))
+    spec = prepare_task("records:make", {}, [tmp_path / "new"], swarm.shards, 0)
+    data = Data(0, spec.shards, spec.dataset, spec.data_bytes, spec.plain_bytes, 0, 1.0)
+    swarm.wish(source, motion=Motion(1, encode(Change(data=data)), at=1000))
+    assert swarm.run_until(lambda: (p := heir.peer.ctx.view.state.amendments.pending) and p.passed, 60)
+    said = complaint(swarm, source, fx.Leave())
+    if archive:
+        assert said == "" and all((swarm.folder_of(heir) / name.hex()).exists() for name in spec.shard_names)
+    else:
+        assert f"a sound copy of {len(spec.shard_names)} of its shards" in said
+
+
+def ended_without_an_archive():
+    swarm = Simulation([Profile(stays=False) for _ in range(4)], steps=100, archive=True, floats=4096)
+    *others, archive = swarm.hosts
+    assert swarm.run_until(lambda: swarm.step_of(archive) >= 3, 30)
+    swarm.crash(archive)
+    assert swarm.run_until(lambda: len(swarm.noted("finished")) == 3, 120)
+    return swarm, others, archive
+
+
+def held_steps(host):
+    return {step for step, _ in host.store.packs("aggregate")}
+
+
+@pytest.mark.parametrize("disk_seconds", [0.1, 2])
+def test_an_archive_that_returns_at_the_end_fills_its_gaps_and_the_others_stay_for_that(disk_seconds):
+    swarm, _, archive = ended_without_an_archive()
+    swarm.start(archive)
+    assert swarm.run_until(lambda: swarm.noted("finished", archive), 60) and len(held_steps(archive)) < 90
+    archive.profile.disk_seconds = disk_seconds
+    assert swarm.run_until(lambda: archive.stop, 600)
+    assert held_steps(archive) == set(range(1, 101)) and explain(archive.stop) == ""
+
+
+def test_an_archive_names_the_steps_that_it_cannot_get():
+    swarm, others, archive = ended_without_an_archive()
+    for host in others:
+        host.store.delete_packs("aggregate", 21)
+    reached = max(held_steps(archive))
+    swarm.start(archive)
+    assert swarm.run_until(lambda: archive.stop, 300)
+    assert f"this archive lacks steps {reached + 1} to 20: run the same command again" in explain(
+        archive.stop
+    )
+
+
+def test_a_stop_that_owes_nothing_ends_in_time_although_a_voter_keeps_asking():
+    swarm = WatchedSwarm(4)
+    swarm.advance(2, swarm.hosts)
+    set_pace(swarm, 600)
+    swarm.wait(10)
+    leaver, asker, *_ = swarm.hosts
+    status = (sync := asker.peer.follower.sync)._status
+    sync._status = lambda: structs.replace(status(), held_step=0)
+    swarm.feed(leaver, fx.Leave())
+    for _ in range(round(2 * LEAVE_SECONDS)):
+        swarm.feed(leaver, fx.Received(asker.number, Want(bytes(32))))
+        swarm.wait(1)
+    assert leaver.stop and explain(leaver.stop) == ""
+
+
+def test_a_restored_member_does_not_wait_for_a_block_that_needs_its_own_vote():
+    swarm = WatchedSwarm(3)
+    swarm.advance(3, swarm.hosts)
+    swarm.restart([lost := swarm.hosts[2]], wipe=True)
+    swarm.wait(10)
+    assert not lost.peer.ctx.life.resumed
+    assert complaint(swarm, lost, fx.Leave(), 10) == ""
