@@ -259,6 +259,26 @@ def test_an_archive_that_returns_at_the_end_fills_its_gaps_and_the_others_stay_f
     assert held_steps(archive) == set(range(1, 101)) and explain(archive.stop) == ""
 
 
+@pytest.mark.parametrize("pruned", [False, True])
+def test_an_archive_that_is_to_stop_at_a_step_fills_its_gaps_or_names_them(pruned):
+    swarm = WatchedSwarm(4, archive=True, floats=4096)
+    *others, archive = swarm.hosts
+    swarm.advance(3, swarm.hosts)
+    swarm.crash(archive)
+    swarm.advance(100)
+    set_pace(swarm, 5)
+    for host in others if pruned else ():
+        host.store.delete_packs("aggregate", 21)
+    archive.profile.disk_seconds = 0.3
+    swarm.start(archive)
+    archive.peer.ctx.options = replace(archive.peer.ctx.options, leave_at=100)
+    swarm.expect(lambda: archive.stop, 600)
+    if pruned:
+        assert "to 20: run the same command again" in explain(archive.stop)
+    else:
+        assert held_steps(archive) >= set(range(1, 101)) and explain(archive.stop) == ""
+
+
 def test_an_archive_names_the_steps_that_it_cannot_get():
     swarm, others, archive = ended_without_an_archive()
     for host in others:

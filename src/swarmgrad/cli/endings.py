@@ -85,12 +85,15 @@ def name_steps(steps: Iterable[int]) -> str:
 
 
 def _debts(stop: Stop) -> str:
+    complaints = [_last_copies(stop)] if stop.owed.step is not None or stop.owed.shards else []
+    if gaps := " and ".join(_gaps(stop.owed)):
+        advice = "run the same command again while a member that has them runs, with --stay after the end"
+        complaints.append(f"this archive lacks {gaps}: {advice}")
+    return ". Also, ".join(complaints)
+
+
+def _last_copies(stop: Stop) -> str:
     owed, debts = stop.owed, []
-    if gaps := " and ".join(_gaps(owed)):
-        return (
-            f"the run has ended, but this archive lacks {gaps}: "
-            "run the same command again while a member that has them runs `swarmgrad join --stay`"
-        )
     if owed.step is not None:
         debts.append(f"too few members have shown that they hold step {owed.step:,}")
     if owed.shards:

@@ -1,6 +1,7 @@
 """What a peer still owes as it stops. Only evidence settles a debt, and no wait that runs out does."""
 
 from collections.abc import Iterable
+from dataclasses import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core
@@ -93,16 +94,15 @@ class Debts:
         is_lacked = stayers and not (self._holders(height, step) or self.has_been_passed(step))
         return Owed(step if is_lacked else None, len(audit.unheld) if self.is_data_refused else 0)
 
-    @property
-    def to_the_archive(self) -> Owed:
+    def with_gaps(self, owed: Owed) -> Owed:
         survey = self.survey
         shards = self._network.loader.lacking if survey.has_begun else 0
-        return Owed(lacking_blocks=survey.blocks, lacking_steps=survey.steps, lacking_shards=shards)
+        return replace(owed, lacking_blocks=survey.blocks, lacking_steps=survey.steps, lacking_shards=shards)
 
     def is_filling_archive(self, since: float) -> bool:
         """Whether gaps may be left, and may still be filled."""
         ctx, survey = self._ctx, self.survey
         gained_at = max(since, survey.changed_at, self._network.loader.gained_at)
         patience = max(GAP_SECONDS, 2 * self._network.fetcher.bulk_patience())
-        may_gain = bool(self.to_the_archive) and ctx.now < gained_at + patience
+        may_gain = bool(self.with_gaps(Owed())) and ctx.now < gained_at + patience
         return survey.has_begun and (may_gain or not survey.has_looked)

@@ -72,6 +72,7 @@ class Leaving:
                 ctx.reach(Milestone.FINISHED, ctx.view.step)
                 self.turn(Turn.FINISHED)
             elif replica.model and replica.model.step >= (ctx.options.leave_at or inf) and not is_ending:
+                self.debts.survey.begin()
                 self.leave(Leave())
         if ctx.outdated and is_durable:
             self.turn(Turn.OUTDATED)
@@ -89,6 +90,7 @@ class Leaving:
         if (before, turn) in ((Course.LEAVING, Turn.DONE), (Course.STAYING, Turn.UNNEEDED)):
             ctx.note("departed", step=ctx.view.step)
         elif before is Course.CLOSING:
+            self._owed = self.debts.with_gaps(self._owed)
             is_released = ctx.me not in ctx.view.seated
             why, owes = self._reason if self._is_break else "", bool(self._owed)
             ctx.note("stopped", seat_released=is_released, for_good=own.for_good, reason=why, owes=owes)
@@ -96,7 +98,7 @@ class Leaving:
             self.lingerer.begin()
         elif before is Course.SERVING:
             self.lingerer.end()
-            self._owed = self.debts.to_the_archive
+            self._owed = self.debts.with_gaps(self._owed)
         elif before is Course.RELEASED and not self._is_break and not is_hasty:
             self._owed = self.debts.to_the_run(*self._last)
         reason = revisions.what_to_install(ctx.view.state) if turn is Turn.OUTDATED else self._reason
@@ -283,4 +285,7 @@ class Leaving:
         self._network.fetcher.hurry_all()
         is_kept = (replica.model or ctx.life.resumed) and not ctx.membership.for_good
         is_saving = not (chain.durable or chain.mending) and ctx.now < self._since + QUIET_SECONDS
+        if self.debts.is_filling_archive(self._began) and not self._reason:
+            self._since = ctx.now
+            return Wait.GAPS
         return Wait.OWN_DISK if is_saving or (is_kept and replica.stocking) else None

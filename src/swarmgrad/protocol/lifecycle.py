@@ -109,7 +109,7 @@ class Owed:
     lacking_blocks: int = 0
     lacking_steps: tuple[int, ...] = ()
     lacking_shards: int = 0
-    """The gaps of my archive, once the run has ended."""
+    """The gaps of my archive, once it has come to the step that it was to reach."""
 
     def __bool__(self) -> bool:
         return self != Owed()

@@ -38,8 +38,7 @@ class Lingerer:
         ctx.note("lingering", step=ctx.view.step, stay=ctx.options.stay)
         # Or they could take my exit for a crash, and wait for me.
         self._follower.greet(self._neighbours)
-        if ctx.options.archive:
-            self._debts.survey.begin()
+        self._debts.survey.begin()
 
     def end(self) -> None:
         if not self._ctx.options.stay and (absent := sorted({*self._absent(), *self._behind()})):

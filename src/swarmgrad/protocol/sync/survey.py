@@ -24,8 +24,10 @@ class Survey:
         self._whole: set[range] = set()
 
     def begin(self) -> None:
-        self.has_begun = True
-        self._ctx.forever.run(FindFirst(), self._look)
+        """Only an archive owes all its history."""
+        if self._ctx.options.archive:
+            self.has_begun = True
+            self._ctx.forever.run(FindFirst(), self._look)
 
     def _look(self, first: int) -> None:
         ends = range(self._ctx.view.height, first, -PAGE_BLOCKS)
