@@ -23,6 +23,7 @@ from swarmgrad.protocol.training.jobs import (
 )
 from swarmgrad.protocol.types.jobs import Plan, Update, UpdateJob
 from swarmgrad.protocol.types.run import Workload
+from swarmgrad.tasks.builtin import synthetic
 
 BATCHES = 1000, 1001, 1002
 
@@ -202,3 +203,43 @@ def test_nobody_vouches_for_a_certified_slice_of_another_size():
         stored = [host.store.pack_digests("aggregate", step) for step, _ in host.store.packs("aggregate")]
         assert host in liars or not any(Blob.of(b"short").digest in names for names in stored)
         assert swarm.step_of(host) >= host.peer.ctx.view.step - 1
+
+
+OPTIMIZERS = {
+    "adamw with an average": OptimizerSpec("adamw", average_decay=0.9),
+    "sgd with a short momentum": OptimizerSpec("sgd", weight_decay=0.1, short_momentum=True),
+}
+
+
+@pytest.mark.parametrize("optimizer", OPTIMIZERS)
+@pytest.mark.parametrize("array", ["parameters", "previous", "moments", "average"])
+@pytest.mark.parametrize("step", [5, 7, 8])
+def test_a_bit_that_flips_in_any_array_of_the_model_reaches_no_hash(optimizer, array, step, monkeypatch):
+    monkeypatch.setattr(simulation, "default_optimizer", lambda *_: OPTIMIZERS[optimizer])
+
+    def published(flipped):
+        swarm = WatchedSwarm(1, options={"floats": 3001}, rules={"checkpoint_steps": 8})
+        swarm.advance(step, swarm.hosts)
+        # The simulator's store does not hash what it reads, so a checkpoint must be written first.
+        swarm.expect(lambda: step < 8 or swarm.hosts[0].store.packs("checkpoint"))
+        versions = swarm.hosts[0].engine._versions
+        owners = {"parameters": versions.model, "previous": versions.held(step - 1)}
+        values = owners[array].parameters if array in owners else getattr(versions.model, f"_{array}")
+        if flipped:
+            values.view(np.uint8)[-2:-1] ^= 0x40
+        swarm.advance(18 - step, swarm.hosts)
+        return {block.hashed_step: (block.state_hash, block.checkpoint) for block in swarm.checker.blocks}
+
+    assert published(flipped=True) == published(flipped=False)
+
+
+def test_an_only_member_computes_its_first_parameters_again_if_one_piece_is_lost(monkeypatch):
+    monkeypatch.setattr(synthetic.SyntheticTask, "portable_initial", False)
+    swarm = WatchedSwarm(1, options={"floats": 3000}, rules={"checkpoint_steps": 4})
+    swarm.advance(6, swarm.hosts)
+    (host,) = swarm.hosts
+    _, piece = host.store.pack_digests("initial", 0)
+    del host.store._blobs["initial", 0][piece]
+    swarm.restart([host])
+    swarm.advance(3, [host])
+    assert host.store.has(piece)

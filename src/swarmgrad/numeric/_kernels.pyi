@@ -29,11 +29,13 @@ def aggregate(aggregate: Aggregate, start: int, stop: int, out: Floats, /) -> No
 def length(aggregate: Aggregate, floats: int, /) -> float:
     """The norm of its first so many floats."""
 
-def update(updates: tuple[Update, ...], on_piece: Callable[[memoryview], object] | None, /) -> None:
+def update(
+    updates: tuple[Update, ...], on_piece: Callable[[memoryview], object] | None, summed: bool, /
+) -> tuple[int, int, int]:
     """Make all the updates to one piece of the vector after another.
 
     `on_piece` is shown each piece's new parameters, in memory that it must not keep. Without it the pieces
-    are shared among threads.
+    are shared among threads. If `summed`, it returns the checksums that native/kernels.h calls `Sums`.
     """
 
 def leaves(shape: Shape, first: int, bits: int, inputs: tuple[tuple[Buffer, bytes], ...], /) -> bytes:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -50,6 +51,20 @@ class Preview(NamedTuple):
     checksum: int
 
 
+class Rotten(Exception):
+    """An array of a guarded model has changed by itself. The model is of no further use."""
+
+
+@dataclass
+class _Sums:
+    """The checksums of a guarded model's other arrays."""
+
+    moments: int
+    average: int
+    owed: int = 0
+    """That of the parameters from which the owed step began."""
+
+
 class Hasher:
     """Takes parameters piece by piece, so that their hash and their checksum come of one read of memory."""
 
@@ -80,6 +95,17 @@ class Hasher:
 def checksum_of(parameters: Floats) -> int:
     """It finds bad memory five times as fast as the hash, but anybody could forge it."""
     return _kernels.checksum(parameters.data, 0)
+
+
+def _checksum_of_moments(moments: NDArray[Any]) -> int:
+    """As native/update.h takes it."""
+    whole = len(moments) - len(moments) % (4 // moments.itemsize)
+    return (checksum_of(moments[:whole].view(np.float32)) + int(moments[whole:].sum())) % 2**64
+
+
+def _require_sum(found: int, *parts: int) -> None:
+    if (found - sum(parts)) % 2**64:
+        raise Rotten
 
 
 def state_arrays(spec: OptimizerSpec) -> int:
@@ -132,6 +158,19 @@ class Model:
         """An adopted step that the moments have yet to take. They take it in the next pass over them."""
         self.checksum = 0
         """Of the parameters as the last step left them."""
+        self._sums: _Sums | None = None
+
+    def guard(self, checksum: int) -> None:
+        """From now on it steps only by `preview` and `adopt`, which raise `Rotten` if its state changes."""
+        self.settle()
+        self.checksum = checksum
+        self._sums = _Sums(_checksum_of_moments(self._moments), checksum_of(self._average))
+
+    def require_intact(self) -> None:
+        if sums := self._sums:
+            _require_sum(checksum_of(self.parameters), self.checksum)
+            _require_sum(_checksum_of_moments(self._moments), sums.moments)
+            _require_sum(checksum_of(self._average), sums.average)
 
     @property
     def position(self) -> float:
@@ -157,11 +196,21 @@ class Model:
         The parameters count for the `stride` of the step that starts from them.
         """
         share = np.float32((1 - self.spec.average_decay) * stride if self.step > 1 else 1)
+        sums, read, left = self._sums if average is self._average and len(average) else None, 0, 0
         for start in range(0, len(average), PIECE_FLOATS):
             piece = average[start : start + PIECE_FLOATS]
+            weights = self.parameters[start : start + len(piece)]
+            if sums:
+                read += _kernels.checksum(piece.data, start) + _kernels.checksum(weights.data, start)
             with np.errstate(all="ignore"):
-                piece += (self.parameters[start : start + len(piece)] - piece) * share
+                piece += (weights - piece) * share
             muon.flushed(piece)
+            if sums:
+                left += _kernels.checksum(piece.data, start)
+        if sums:
+            buffers = _kernels.checksum(self.parameters[len(average) :].data, len(average))
+            _require_sum(read + buffers, sums.average, self.checksum)
+            sums.average = left
 
     def apply(self, codec: Codec, slices: Sequence[Buffer], radii: Radii, lengths: Lengths = None) -> bytes:
         """Take one step with the committed aggregate, in place, and return the new state hash."""
@@ -184,13 +233,24 @@ class Model:
             raise ValueError("this preview is of another model or step")
         self._fold_into(self._average, self.size.stride)
         self._owed = (preview.update._replace(after=None, moves_moments=True),)
+        if self._sums:
+            self._sums.owed = self.checksum
         self.parameters, self.checksum = preview.parameters, preview.checksum
         self.step += 1
 
     def settle(self) -> None:
         """Bring the moments up to date, which lets go of the old parameters."""
-        _kernels.update(self._owed, None)
-        self._owed = ()
+        if self._owed:
+            self._run((), None)
+
+    def _run(self, updates: tuple[Update, ...], on_piece: Callable[[memoryview], object] | None) -> int:
+        """After any that is owed. Returns the kernel's checksum of what it has written."""
+        owed, self._owed, sums = self._owed, (), self._sums
+        read, left, written = _kernels.update((*owed, *updates), on_piece, sums is not None)
+        if sums:
+            _require_sum(read, sums.moments, *[sums.owed] * len(owed), *[self.checksum] * len(updates))
+            sums.moments = left
+        return written
 
     def _update(
         self, codec: Codec, aggregate: Aggregate, lengths: Lengths, out: Floats, *, moves_moments: bool
@@ -224,13 +284,16 @@ class Model:
         if has_matrices and moves_moments:
             self._move_matrices(aggregate, gain, rates, out)
         in_one_pass = not (has_matrices or flags or threads_for(out.nbytes) > 1)
-        _kernels.update((*self._owed, update), hasher.update if in_one_pass else None)
-        self._owed = ()
+        written = self._run((update,), hasher.update if in_one_pass else None)
         if has_matrices and not moves_moments:
             self._move_matrices(aggregate, gain, rates, out)
         for place, before in flags:
             _round_flags(before, out[place])
         hasher = hasher if in_one_pass else Hasher.of(out)
+        if self._sums and has_matrices:
+            self.require_intact()
+        elif self._sums and not (in_one_pass or flags):
+            _require_sum(hasher.checksum, written)
         return Preview(update, out, hasher.state_hash, hasher.checksum)
 
     def _trained_length(self, aggregate: Aggregate, lengths: Lengths) -> float:

@@ -1,7 +1,7 @@
 """The whole model state as verified pieces, so that it can be fetched from many peers at once."""
 
 from collections.abc import Callable, Sequence
-from itertools import islice
+from itertools import chain, islice
 
 import msgspec
 import numpy as np
@@ -61,6 +61,8 @@ class Cutter:
         """The pieces of each stripe that is due. They are views, so the next step spoils them."""
         due = stripes.due(self._run, model.step)
         taken = {number: list(map(Blob.of, _pieces(model.arrays, self._ranges[number]))) for number in due}
+        if due:
+            model.require_intact()  # Only now, so that it vouches for what was hashed.
         if 0 in due:
             self._digests = []
             self._radii = model.radii.to_bytes() if model.step > self._run.start else b""
@@ -90,10 +92,15 @@ class Checkpoint:
                 )
                 self._stripes.append(list(islice(digests, count)))
 
+    @property
+    def digests(self) -> list[bytes]:
+        """Its manifest's, and then its pieces' in an order that completes one stripe after another."""
+        return list(dict.fromkeys([self.manifest, *chain.from_iterable(self._stripes)]))
+
     def missing(self) -> list[bytes]:
-        """In an order that completes one stripe after another."""
-        names = [digest for stripe in self._stripes for digest in stripe] or [self.manifest]
-        return [digest for digest in dict.fromkeys(names) if not self._store.has(digest)]
+        if not self._stripes:
+            return [self.manifest]
+        return [digest for digest in self.digests[1:] if not self._store.has(digest)]
 
     def held(self) -> set[int]:
         return {number for number, stripe in enumerate(self._stripes) if all(map(self._store.has, stripe))}

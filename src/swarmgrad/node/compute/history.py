@@ -126,8 +126,10 @@ class History:
                 raise
 
     def initial(self) -> BoundedModel | list[bytes]:
-        unstored = not self._run.start and not self._store.has(self._run.checkpoint)
-        if unstored and (given := self._regenerate()) is not None:
+        stored = Checkpoint(self._store, self._run, self._run.start, self._run.checkpoint)
+        if model := stored.load(self.replay):
+            return model
+        if not self._run.start and (given := self._regenerate()) is not None:
             parameters = self.mapper.zeros(len(given), np.float32)
             parameters[:] = given
             del given
@@ -135,8 +137,7 @@ class History:
             return BoundedModel(
                 run.optimizer, run.calibration.trainable, parameters, first_radii(run), 0, zeros
             )
-        stored = Checkpoint(self._store, self._run, self._run.start, self._run.checkpoint)
-        return stored.load(self.replay) or stored.missing()
+        return stored.missing()
 
     def published(self, step: int) -> Checkpoint | None:
         manifest: bytes | None = self._run.checkpoint
@@ -289,7 +290,7 @@ def is_of_another_run(store: Store, run_id: bytes, verifier: Verifier) -> bool:
 def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memory:
     """What a starting peer knows. Its view stops before a damaged block, which it fetches again."""
     if store.created:
-        _mark_lost(store)
+        mark_lost(store)
     store.gaps = ()
     gaps = _find_damage(store, run) if store.suspect else Gaps()
     first = ledger.genesis(run, run_id, verifier)
@@ -307,10 +308,10 @@ def remember(store: Store, run: Run, run_id: bytes, verifier: Verifier) -> Memor
     try:
         record = parse(_WAL_RECORD, data) if (data := store.get(WAL_RECORD)) else None
     except Invalid:
-        record = _mark_lost(store)
+        record = mark_lost(store)
     height = max(view.height, gaps.end + 1)
     if record and record.height > height:
-        record = _mark_lost(store)
+        record = mark_lost(store)
     return Memory(
         view, tail, record, record is not None and record.doubt >= height, gaps, pruned=store.first() > 1
     )
@@ -329,7 +330,7 @@ def _view_and_tail(store: Store, first: View) -> tuple[View, list[Commit]]:
     return view, tail
 
 
-def _mark_lost(store: Store) -> WalRecord:
+def mark_lost(store: Store) -> WalRecord:
     """The mark outlives a second crash, which would otherwise hide the loss of the first."""
     record = WalRecord(height=0, doubt=ANY_HEIGHT)
     store.put(WAL_RECORD, encode(record))
@@ -363,7 +364,7 @@ def _find_damage(store: Store, run: Run) -> Gaps:
     end = max(sound, default=0)
     if store.height() > end:
         # No later block tells what the last one was.
-        _mark_lost(store)
+        mark_lost(store)
         store.truncate(end + 1)
 
     first = store.first()

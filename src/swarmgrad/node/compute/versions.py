@@ -39,6 +39,7 @@ class Versions:
     def __init__(self, model: BoundedModel, history: History) -> None:
         self.model, self._history, self._mapper = model, history, history.mapper
         hasher = Hasher.of(model.parameters)
+        model.guard(hasher.checksum)
         self.current = Version(model.step, hasher.state_hash, model.parameters, hasher.checksum, model.radii)
         self._previous: Version | None = None
         self._next: _Prepared | None = None

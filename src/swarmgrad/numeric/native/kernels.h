@@ -178,6 +178,13 @@ typedef struct {
     int moves_moments;
 } Update;
 
+/* Checksums that are taken while the arrays are in the processor's cache, so of the very bytes that are used. */
+typedef struct {
+    atomic_ullong read;    /* The moments as they were, and each update's `before`. */
+    atomic_ullong moments; /* As they are left. */
+    atomic_ullong written; /* The last update's `after`, unless the caller is shown each piece. */
+} Sums;
+
 /* A piece's arrays are still in the processor's cache for the next update, and for the caller's hash. A
  * smaller piece would take the GIL more often. */
 enum { PIECE_FLOATS = 1024 * BLOCK };
@@ -212,7 +219,7 @@ typedef struct {
     void (*piece_lengths)(const Layout *, const Slice *columns, double *lengths);
     void (*aggregate)(const Aggregate *, int64_t start, int64_t stop, float *target);
     double (*length)(const Aggregate *, int64_t floats);
-    void (*update)(const Update *, int64_t count, int64_t start, int64_t stop, float *piece);
+    void (*update)(const Update *, int64_t count, int64_t start, int64_t stop, float *piece, Sums *);
     bool (*leaves)(const Layout *, Slice, const uint32_t *key, uint8_t *digests);
     void (*nodes)(const uint32_t *key, uint8_t *pairs, int64_t count, uint8_t *digests);
     uint64_t (*checksum)(const uint8_t *bytes, int64_t words, int64_t first);

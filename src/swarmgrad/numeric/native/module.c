@@ -177,9 +177,16 @@ static PyObject *length(PyObject *self, PyObject *args) {
     return result;
 }
 
+static PyObject *tuple_of(const Sums *sums) {
+    unsigned long long read = sums->read, moments = sums->moments, written = sums->written;
+    return Py_BuildValue("KKK", read, moments, written);
+}
+
 static PyObject *update(PyObject *self, PyObject *args) {
     PyObject *listed, *on_piece;
-    if (!PyArg_ParseTuple(args, "O!O", &PyTuple_Type, &listed, &on_piece)) return NULL;
+    int summed;
+    if (!PyArg_ParseTuple(args, "O!Op", &PyTuple_Type, &listed, &on_piece, &summed)) return NULL;
+    Sums sums = {0, 0, 0};
     Loan *loans = NULL;
     int64_t count = PyTuple_Size(listed), floats = 0;
     Update *updates = scratch(&loans, count, sizeof(Update));
@@ -191,9 +198,9 @@ static PyObject *update(PyObject *self, PyObject *args) {
         if (going) floats = layout->floats;
     }
     if (!going || on_piece == Py_None) {
-        if (going) RUN(kernels->update(updates, count, 0, floats, NULL));
+        if (going) RUN(kernels->update(updates, count, 0, floats, NULL, summed ? &sums : NULL));
         give_back(loans);
-        return going ? Py_NewRef(Py_None) : NULL;
+        return going ? tuple_of(&sums) : NULL;
     }
     int64_t piece = piece_floats(updates, count);
     /* Kept between calls, so that it does not split the free space that a step's large buffers reuse. */
@@ -202,7 +209,7 @@ static PyObject *update(PyObject *self, PyObject *args) {
     going = fresh;
     for (int64_t start = 0; going && start < floats; start += piece) {
         int64_t stop = start + piece < floats ? start + piece : floats;
-        RUN(kernels->update(updates, count, start, stop, fresh));
+        RUN(kernels->update(updates, count, start, stop, fresh, summed ? &sums : NULL));
         PyObject *bytes = PyMemoryView_FromMemory((char *)fresh, (stop - start) * sizeof(float), PyBUF_READ);
         PyObject *reply = bytes ? PyObject_CallFunctionObjArgs(on_piece, bytes, NULL) : NULL;
         Py_XDECREF(bytes);
@@ -210,7 +217,7 @@ static PyObject *update(PyObject *self, PyObject *args) {
         Py_XDECREF(reply);
     }
     give_back(loans);
-    return going ? Py_NewRef(Py_None) : NULL;
+    return going ? tuple_of(&sums) : NULL;
 }
 
 /* To get the GIL back from a busy thread takes far longer than to hash so many bytes. */

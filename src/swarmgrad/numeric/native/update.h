@@ -2,6 +2,7 @@
  * as a whole vector. */
 #pragma once
 
+#include "hashing.h"
 #include "rounding.h"
 #include "runs.h"
 
@@ -237,16 +238,42 @@ typedef struct {
     const Update *updates;
     int64_t count, start;
     float *piece;
+    Sums *sums;
 } Updating;
+
+static uint64_t sum_of_words(const void *words, int64_t start, int64_t stop) {
+    Checksum job = {words, 0, 0};
+    if (start < stop) add_words(&job, start, stop);
+    return job.sum;
+}
+
+/* Halves count in pairs, and an odd one at the end as its value. `start` is even. */
+static uint64_t sum_of_moments(const Update *update, int64_t start, int64_t stop) {
+    if (stop > update->trainable) stop = update->trainable;
+    if (start >= stop) return 0;
+    if (!update->halves) return sum_of_words(update->moments, start, stop);
+    return sum_of_words(update->halves, start / 2, stop / 2) + (stop % 2 ? update->halves[stop - 1] : 0);
+}
 
 static void update_stretch(void *pointer, int64_t first, int64_t stop) {
     const Updating job = *(Updating *)pointer;
+    const Update *last = &job.updates[job.count - 1];
+    int64_t start = job.start + first, end = job.start + stop;
+    if (job.sums) {
+        uint64_t read = sum_of_moments(last, start, end);
+        for (int64_t i = 0; i < job.count; i++) read += sum_of_words(job.updates[i].before, start, end);
+        job.sums->read += read;
+    }
     for (int64_t i = 0; i < job.count; i++)
-        update_piece(&job.updates[i], job.start + first, job.start + stop, job.piece ? job.piece + first : NULL);
+        update_piece(&job.updates[i], start, end, job.piece ? job.piece + first : NULL);
+    if (!job.sums) return;
+    job.sums->moments += sum_of_moments(last, start, end);
+    if (last->after && !job.piece) job.sums->written += sum_of_words(last->after, start, end);
 }
 
-/* `start` must be the start of a run. Unless `piece` is NULL, the new parameters go there too. */
-static void update(const Update *updates, int64_t count, int64_t start, int64_t stop, float *piece) {
-    Updating job = {updates, count, start, piece};
-    spread(update_stretch, &job, stop - start, piece_floats(updates, count));
+/* `start` must be the start of a run. Unless `piece` is NULL, the new parameters go there too. Unless
+ * `sums` is NULL, all updates must be of the same moments. */
+static void update(const Update *updates, int64_t count, int64_t start, int64_t stop, float *piece, Sums *sums) {
+    Updating job = {updates, count, start, piece, sums};
+    if (count) spread(update_stretch, &job, stop - start, piece_floats(updates, count));
 }
