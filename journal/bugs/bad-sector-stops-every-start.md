@@ -6,8 +6,6 @@
 
 **Cause.** The store read each pack's index as it opened, and only later reads outlasted such an error.
 
-**Fix.** The pack is left out until the next start. It is not set aside, since the error may pass.
-
-**Cost.** Such a file is not pruned or counted against the disk limit while it cannot be read.
+**Fix.** The pack is left out [until it can be read](damaged-packs-are-never-fetched.md). It is not set aside, since the error may pass.
 
 **Test.** `test_a_pack_on_a_bad_sector_keeps_no_other_from_being_read_and_is_left_alone` in `tests/node/test_store.py`.

@@ -258,6 +258,10 @@ def check_mending(place, home, path):
     sound = place.folder / "undamaged"
     place.run.start("join", "--home", home)
     code, output = place.run.finish(lambda output: "Taking part" in output, signal.SIGTERM)
+    if code and "join --repair" in output and MARK in path.read_bytes():
+        check_answer(code, output, path)  # Only the owner can tell a bad sector from a loose cable.
+        place.run.start("join", "--home", home, "--repair")
+        code, output = place.run.finish(lambda output: "Taking part" in output, signal.SIGTERM)
     if code is not None:
         shutil.copy(sound, path)
         assert code and path.name in OWNERS, output

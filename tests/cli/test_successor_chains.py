@@ -16,8 +16,8 @@ from swarmgrad.cli import init
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.holdings import repair
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.repairing import repair
 from swarmgrad.node.setup.invitations import Invite
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession import founding, swap
@@ -175,7 +175,7 @@ def test_a_member_with_a_full_folder_and_a_damaged_database_follows(pair, damage
 
 def test_a_folder_that_has_skipped_steps_still_verifies_after_it_switches_back(pair):
     next(pair.member.packs.glob("aggregate.5.*")).unlink()
-    repair(pair.member, pair.member.run())
+    repair(pair.member)
     follow(pair.member, pair.successor(pair.organizer), print, trusted=True)
     pair.go_back(pair.member)
     assert "No fault found" in pair.cli("verify", pair.member.path)

@@ -1,5 +1,6 @@
 """An archive ends up with every step, although it catches up by a checkpoint like any other peer."""
 
+import dataclasses
 import random
 from pathlib import Path
 
@@ -10,6 +11,9 @@ from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import horizon, upkeep
 from swarmgrad.node.compute.history import commits
+from swarmgrad.protocol import links
+from swarmgrad.protocol.effects import PacksChanged
+from swarmgrad.protocol.net import search
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.sync import backfill
 from swarmgrad.protocol.types.amendments import Change, Data, Motion
@@ -128,3 +132,66 @@ def test_an_archive_fetches_data_that_came_and_went_while_it_was_away(tmp_path, 
     swarm.start(archive)
     swarm.run_until(lambda: False, 20)
     assert all(map(archive.shelf.serve, names))
+
+
+def lose_steps(host, steps):
+    host.store.delete_packs("aggregate", max(steps) + 1, set(range(max(steps))).difference(steps))
+
+
+def test_an_archive_fetches_a_step_that_it_finds_damaged_while_it_runs():
+    swarm = WatchedSwarm(4, rules={"checkpoint_steps": 8}, archive=True)
+    swarm.advance(30, swarm.hosts)
+    lose_steps(host := swarm.hosts[0], [5, 20])
+    swarm.feed(host, PacksChanged(returned=False))
+    assert swarm.run_until(lambda: not lacking(swarm, host), 10)
+
+
+def sleeping_archive(peers, **options):
+    swarm = WatchedSwarm(peers, rules={"checkpoint_steps": 8}, archive=True, **options)
+    swarm.advance(3, [host := swarm.hosts[-1]])
+    swarm.crash(host)
+    swarm.advance(60)
+    for each in swarm.hosts:
+        each.profile.gradient_seconds = 5
+    return swarm, host
+
+
+def test_an_archive_passes_over_the_steps_that_nobody_has():
+    swarm, host = sleeping_archive(5)
+    for other in swarm.hosts[:-1]:
+        lose_steps(other, gone := [17, 30, 31, 32, 45])
+    swarm.start(host)
+    assert swarm.run_until(lambda: swarm.step_of(host) > 60 and lacking(swarm, host) == gone, 40)
+
+
+def test_an_archive_first_fetches_the_steps_that_others_will_prune_first():
+    swarm, host = sleeping_archive(5)
+    for other in swarm.hosts[:-1]:
+        lose_steps(other, range(1, 20))
+    swarm.start(host)
+    assert swarm.run_until(lambda: swarm.step_of(host) > 60 and 20 not in lacking(swarm, host), 40)
+    assert len([step for step in lacking(swarm, host) if step > 20]) > 20
+
+
+@pytest.mark.parametrize("lost", ["steps", "blocks"])
+def test_an_archive_dials_the_roll_until_it_finds_the_one_that_has_its_gap(lost, monkeypatch):
+    monkeypatch.setattr(links, "HOSTS", 2)
+    monkeypatch.setattr(search, "AT_ONCE", 2)
+    monkeypatch.setattr(upkeep, "HISTORY_STEPS", 8)
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 32 if lost == "blocks" else 1024)
+    swarm = WatchedSwarm(8, rules={"checkpoint_steps": 4})
+    swarm.archive = True
+    holder = swarm.join(Profile())
+    swarm.advance(150 if lost == "blocks" else 50, [holder])
+    for each in swarm.hosts:
+        each.profile.gradient_seconds = 5
+    swarm.crash(holder)
+    watcher = swarm.join(Profile(dialable=False))
+    watcher.peer.ctx.options = dataclasses.replace(watcher.peer.ctx.options, watching=True)
+    swarm.advance(3, [watcher])
+    swarm.start(holder)
+    assert len(lacking(swarm, watcher)) > 20 and (watcher.store.first() > 1) == (lost == "blocks")
+    assert swarm.run_until(lambda: set(lacking(swarm, watcher)) <= set(lacking(swarm, holder)), 400)
+    assert not lacking(swarm, watcher) and watcher.store.first() == 1
+    swarm.wait(5)
+    assert len(watcher.peer.network.links.wanted) == 2

@@ -9,7 +9,9 @@ import psutil
 import pytest
 
 from swarmgrad.cli.main import main
+from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.home import Home
+from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity, register
 
 
@@ -57,3 +59,29 @@ def test_the_memory_limit_of_either_version_of_cgroups_counts(monkeypatch, tmp_p
     monkeypatch.setattr(capacity, "OWN_CGROUPS", tmp_path / "own")
     monkeypatch.setattr(capacity, "CGROUPS", tmp_path)
     assert capacity.free_memory() == 4096
+
+
+@pytest.mark.parametrize(
+    "counts", ["anon 3000\nfile 900\nshmem 96", "rss 1\ntotal_rss 3096\ntotal_cache 900"]
+)
+def test_what_a_cgroup_holds_is_not_free_unless_it_is_cache(monkeypatch, tmp_path, counts):
+    for name, text in {"own": "0::/", "memory.max": "4096", "memory.stat": counts}.items():
+        (tmp_path / name).write_text(f"{text}\n")
+    monkeypatch.setattr(capacity, "OWN_CGROUPS", tmp_path / "own")
+    monkeypatch.setattr(capacity, "CGROUPS", tmp_path)
+    assert capacity.free_memory() == 1000
+
+
+def test_what_the_process_holds_counts_against_its_ulimit(monkeypatch):
+    limit = capacity.psutil.Process().memory_info().data + 400_000_000
+    monkeypatch.setattr(capacity.resource, "getrlimit", lambda _: (limit, limit))
+    before, held = capacity.free_memory(), bytearray(200_000_000)
+    assert capacity.free_memory() <= before - 0.9 * len(held)
+
+
+def test_a_peer_maps_its_model_unless_its_whole_forecast_fits(monkeypatch):
+    run = WatchedSwarm(1, floats=20_000_000).run
+    least = capacity.peak_memory(run, Settings()) + capacity.library_bytes(run)
+    for share, is_mapped in (1.05, True), (1.3, False):
+        monkeypatch.setattr(capacity, "free_memory", lambda share=share: share * least)
+        assert capacity.fit_memory(run, Settings()).mapped == is_mapped

@@ -312,6 +312,20 @@ def test_a_reader_follows_a_ledger_whose_start_has_moved_since_it_was_opened(tmp
         assert reader.view().state.height == store.height()
 
 
+def test_pruning_spares_an_older_checkpoint_if_the_one_that_would_stay_is_damaged(tmp_path):
+    swarm = OnDisk(home := Home(tmp_path), [Profile()], archive=True)
+    assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) == STEPS, 120)
+    swarm.hosts[0].store.close()
+    shrink(Home(shutil.copytree(tmp_path, tmp_path / "trial", ignore=shutil.ignore_patterns("trial"))), 0)
+    left = [path.name for path in tmp_path.glob("trial/packs/checkpoint.*")]
+    for path in map(home.packs.joinpath, left):
+        path.write_bytes(path.read_bytes()[:20] + b"rot" + path.read_bytes()[23:])
+    shrink(home, 0)
+    assert len(list(home.packs.glob("checkpoint.*"))) < len(left) + 3
+    with closing(Store(home.path, readonly=True)) as store:
+        assert History(store, swarm.run, lambda: None).model_at(STEPS)
+
+
 def test_unfinished_downloads_never_displace_the_last_whole_model(swarm, home):
     for step in 200, 280, 360:
         with closing(Store(home.path)) as store:

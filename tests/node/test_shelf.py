@@ -1,3 +1,4 @@
+import errno
 import os
 import random
 
@@ -8,7 +9,7 @@ from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
 from swarmgrad.node.storage import files
-from swarmgrad.node.storage.shelf import Shelf, is_right, room_for
+from swarmgrad.node.storage.shelf import SHED, Shelf, is_right, room_for
 from swarmgrad.protocol.core_jobs import LayOut, ListData, Shelve
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks import BatchData
@@ -100,7 +101,58 @@ def test_the_limit_holds_at_every_moment_and_spares_the_shards_in_use(source, tm
         assert shelf.path(name).read_bytes() == content
         assert shelf.loans_were_sound()
         assert sum(path.stat().st_size for path in folder.iterdir()) <= 30_000
+    (folder / SHED).touch()
     assert len(Shelf(folder, limit=10_000).perform(ListData())) == len(list(folder.iterdir())) == 1
+
+
+@pytest.mark.parametrize("limit", [1, 10_000, 100_000])
+def test_a_limit_under_what_the_shelf_holds_deletes_no_shard(source, tmp_path, limit):
+    spec, folder = source[0], tmp_path / "source"
+    (folder / spec.shards[0].hex()).unlink()
+    shelf = Shelf(folder, lambda _: None, limit, spec)
+    assert shelf.perform(ListData()) == set(spec.shard_names[1:])
+    shelf.perform(Shelve(Blob.of(FILES[0]), False, frozenset()))
+    assert shelf.perform(ListData()) == set(spec.shard_names[1:])
+
+
+def test_a_file_that_the_task_must_have_displaces_no_more_than_its_size(source, tmp_path):
+    spec, (shelf, fetch, _) = source[0], volunteer(source, folder := tmp_path / "mine")
+    for name in spec.shards[1:]:
+        fetch(name)
+    shelf.share([spec], 10_000)
+    assert shelf.path(spec.shards[0]).exists() and len(list(folder.iterdir())) == len(FILES) - 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limit and the task both come first")
+def test_a_file_that_the_task_must_have_displaces_no_last_copy(source, tmp_path):
+    spec, (shelf, fetch, _) = source[0], volunteer(source, tmp_path / "mine", 10_000)
+    fetch(spec.shards[0])
+    assert shelf.path(spec.shards[1]).exists() and shelf.serve(spec.shards[0])
+
+
+def test_data_that_a_damaged_ledger_does_not_name_yet_is_kept(source, tmp_path):
+    shelf = Shelf(tmp_path / "source", lambda _: None, 1, TaskSpec("any"))
+    shelf.knows_all_data = False
+    assert shelf.perform(ListData()) == set(source[0].shard_names)
+
+
+def test_a_damaged_shard_stays_until_a_good_one_is_written_and_is_asked_for_at_each_start(
+    source, tmp_path, monkeypatch
+):
+    def full(*_):
+        raise OSError(errno.ENOSPC, "full")
+
+    name, (shelf, fetch, _) = source[0].shards[0], volunteer(source, folder := tmp_path / "mine", 10_000)
+    fetch(name)
+    DAMAGE["flipped"](path := folder / name.hex())
+    damaged = path.read_bytes()
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="full"):
+        patch.setattr(files, "sync", full)
+        shelf.serve(name)
+    assert path.read_bytes() == damaged
+    shelf, _, asked = volunteer(source, folder, 10_000)
+    shelf.perform(ListData())
+    assert asked == [name] and path.read_bytes() == FILES[0] and list(folder.iterdir()) == [path]
 
 
 def test_a_shard_over_the_limit_is_read_from_memory_or_refused(source, tmp_path):

@@ -2,6 +2,7 @@ import errno
 import fcntl
 import itertools
 import os
+import queue
 import resource
 import shutil
 import signal
@@ -19,8 +20,9 @@ from hypothesis import strategies as st
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Invalid, UserError
+from swarmgrad.node.sectors import Fault
 from swarmgrad.node.storage import scrubbing
-from swarmgrad.node.storage.packs import check_packs
+from swarmgrad.node.storage.packs import Packs, check_packs
 from swarmgrad.node.storage.records import Records
 from swarmgrad.node.storage.store import Store
 
@@ -475,3 +477,74 @@ def test_a_rescue_that_is_cut_short_at_any_point_is_taken_up_again(tmp_path, mon
         if finished:
             break
     assert limit > 4
+
+
+@contextmanager
+def unreadable(monkeypatch, start):
+    def fail(path, *given, usual=Path.open):
+        if path.name.startswith(start):
+            raise OSError(errno.EIO, "a loose cable")
+        return usual(path, *given)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "open", fail)
+        yield
+
+
+def test_a_blob_is_lacking_only_while_it_cannot_be_read(store, monkeypatch):
+    fill(store)
+    with unreadable(monkeypatch, "step.1."):
+        assert not store.read(DIGESTS[2]) and not store.has(DIGESTS[2])
+    assert store.read(DIGESTS[2]) == BLOBS[2] and store.has(DIGESTS[2])
+
+
+def test_a_pack_that_could_not_be_read_at_the_start_counts_and_is_tried_again(filled, monkeypatch):
+    with unreadable(monkeypatch, "step.1."):
+        store = Store(filled)
+    with closing(store):
+        assert store.size() == sum(map(len, contents(filled).values())) and not store.has(DIGESTS[2])
+        assert store.check_again() == 0 and store.read(DIGESTS[2]) == BLOBS[2] and store.surprises == (0, 1)
+
+
+@pytest.mark.parametrize("listed", [False, True])
+def test_a_repair_names_an_unreadable_pack_and_a_start_takes_it_back(filled, monkeypatch, listed):
+    before = contents(filled / "packs")
+    packs = Packs(filled / "packs", readonly=False) if listed else None
+    with unreadable(monkeypatch, "step.1."):
+        faults = (packs or Packs(filled / "packs", readonly=False)).repair()
+        assert faults == dict.fromkeys(before, Fault.UNREADABLE) and check_packs(filled / "packs") == 0
+    with closing(Store(filled)) as store:
+        assert all(map(store.read, DIGESTS)) and contents(filled / "packs") == before
+
+
+def test_a_damaged_pack_is_written_again_once_another_has_its_blob(store, tmp_path):
+    fill(store)
+    before = contents(tmp_path / "packs")
+    spoil(*before, BLOBS[2].data)
+    assert not store.read(DIGESTS[2])
+    store.write_pack("other", 1, BLOBS[2:3])
+    assert store.check_again() == 1 and before.items() < contents(tmp_path / "packs").items()
+    assert check_packs(tmp_path / "packs") == len(contents(tmp_path / "packs")) == 2
+
+
+def test_a_damaged_pack_of_a_step_that_is_spared_outlasts_pruning(filled):
+    spoil(next((filled / "packs").iterdir()), BLOBS[2].data)
+    with closing(Store(filled)) as store:
+        scrubbing.Scrubber(store).sample()
+        store.delete_packs("step", 2, kept={1})
+    assert list(filled.glob("packs/*.damaged"))
+
+
+def test_rot_that_comes_after_a_patrol_is_found_by_the_next_and_reported(store, tmp_path, monkeypatch):
+    monkeypatch.setattr(scrubbing, "PATROL_SECONDS", 0.01)
+    monkeypatch.setattr(scrubbing, "LOOK_SECONDS", 0.01)
+    scrubber, news = scrubbing.Scrubber(store), queue.Queue()
+    fill(store)
+    spoil(next((tmp_path / "packs").iterdir()), BLOBS[2].data)
+    with ThreadPoolExecutor(2) as pool:
+        pool.submit(scrubber.keep_patrolling, lambda: None, pytest.fail)
+        pool.submit(scrubber.watch, lambda: None, news.put)
+        try:
+            assert news.get(timeout=60) is False and not store.has(DIGESTS[2])
+        finally:
+            scrubber.stopped.set()

@@ -11,11 +11,12 @@ from swarmgrad.cli.preview import costs
 from swarmgrad.cli.succession import ask_to_follow
 from swarmgrad.errors import UserError
 from swarmgrad.node.amending.answers import mark_joined
+from swarmgrad.node.amending.consent import reshared
 from swarmgrad.node.bookmark import Bookmark
 from swarmgrad.node.breaks import parse_hours
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.holdings import repair
-from swarmgrad.node.inspect.offline import stored_view
+from swarmgrad.node.inspect.offline import stored_run, stored_view
+from swarmgrad.node.inspect.repairing import repair
 from swarmgrad.node.migration.procedure import open_source
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
@@ -33,7 +34,9 @@ from swarmgrad.node.setup.invitations import (
     terms,
     with_saved_block,
 )
+from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.storage.rescue import is_lost
+from swarmgrad.node.storage.shelf import SHED, shelved_bytes
 from swarmgrad.node.storage.store import DATABASE
 from swarmgrad.node.succession.following import follow
 from swarmgrad.node.succession.lineage import continues
@@ -56,8 +59,10 @@ def enrol(arguments: Namespace) -> None:
     with exclusive(home) if home.run_file.exists() else vacant(home):
         _prepare(home, arguments, invite)
     if arguments.repair:
-        repair(home, view.run if (view := stored_view(home)) else home.run())
-        say("Checked every pack and data shard, and dropped whatever was damaged.")
+        faults = repair(home)
+        for fault in faults:
+            say(f"{fault}.")
+        say("Checked the ledger, and every pack and data shard.")
 
 
 def _view_from_outside(home: Home) -> View | None:
@@ -70,6 +75,29 @@ def _view_from_outside(home: Home) -> View | None:
 def _has_too_small_a_share(home: Home, run: Run, settings: Settings) -> bool:
     share = capacity.data_limit(run, home.identity().key, settings)
     return share is not None and share < capacity.data_needed(run)
+
+
+def _must_shed_data(home: Home, saved: Settings, settings: Settings) -> bool:
+    """Whether the new settings have no room for the shards. Only a lower limit is the word to delete any."""
+    is_lower = settings.disk_limit < saved.disk_limit or saved.archive
+    if settings.archive or not (is_lower or settings.mapped > saved.mapped):
+        return False
+    run = stored_run(home)
+    shelved = shelved_bytes(home.shards, run.task)
+    room = capacity.data_limit(run, home.identity().key, reshared(settings, run, shelved))
+    if room is None or shelved <= room:
+        return False
+    excess = f"{capacity.amount(shelved - room)} of this folder's data, which may be the last copy"
+    if not is_lower:
+        needed = ceil((settings.disk_limit + shelved - room) / 1e6) / 1000
+        raise UserError(
+            f"memory is short, and the model's files would take the room of {excess}: close other "
+            f"programs, raise --disk-gb to {needed:g}, or lower it to have that data deleted"
+        )
+    say(f"This limit has no room for {excess}.")
+    if not confirm("Delete it?"):
+        raise UserError("nothing was deleted, and nothing was changed")
+    return True
 
 
 def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
@@ -89,7 +117,7 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
         raise UserError(f"{home.path} is a member's folder: resume it with `join`, or choose another --home")
     if arguments.for_good and settings.watching:
         raise UserError("there is nothing to leave: this folder only watches the run")
-    settings = _with_options(settings, arguments)
+    saved, settings = settings, _with_options(settings, arguments)
     resuming = invite and not new and invite.run_id == home.run_blob().digest
     coded = invite is not None and bears_code(home, invite)
     awaiting = not new and _awaits_coded_block(home, settings)
@@ -111,7 +139,8 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
     run = decode_run(data)
     following = not new and data != home.run_blob().data
     # Only the ledger can tell whether such a key needs a pass.
-    lost = home.key_file.exists() and (new or not (following or settings.watching or _has_bearings(home)))
+    guided = not new and (following or settings.watching or _has_bearings(home, repairing=arguments.repair))
+    lost = home.key_file.exists() and not guided
     may_enter = settings.invitation or lost or resuming
     if invite and not _is_founder(home, run) and (invite.secret or not may_enter):
         check_admission(invite, run)
@@ -137,13 +166,16 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
     elif _has_too_small_a_share(home, run, settings):
         # A swap leaves the shares of the run before if the limit is too low for this one.
         settings = capacity.with_disk_limit(settings, run, settings.disk_limit)
+    sheds = not (new or following) and _must_shed_data(home, saved, settings)
     if new or following:
         _ask_consent(run, settings, always=new)
     _check_installation(run, settings.device)
 
     if following:
-        at_step, trusted = arguments.at_step, arguments.trust_founder
-        follow(home, data, ask_to_follow, settings, at_step, trusted=trusted, open_source=open_source)
+        words = {"trusted": arguments.trust_founder, "repairing": arguments.repair}
+        follow(home, data, ask_to_follow, settings, arguments.at_step, open_source=open_source, **words)
+    if sheds:
+        write_durably(home.shards / SHED, b"")
     home.save_settings(settings)  # First, since a key that is found alone counts as a member's.
     if new:
         home.create_identity()
@@ -167,8 +199,9 @@ def _awaits_coded_block(home: Home, settings: Settings) -> bool:
     return view is None or view.state.height < settings.anchor[0]
 
 
-def _has_bearings(home: Home) -> bool:
-    return bool(Bookmark(home, home.run_blob().digest).made_at) or not is_lost(home.path / DATABASE)
+def _has_bearings(home: Home, *, repairing: bool) -> bool:
+    is_marked = bool(Bookmark(home, home.run_blob().digest).made_at)
+    return is_marked or not is_lost(home.path / DATABASE, despite_errors=repairing)
 
 
 def _is_founder(home: Home, run: Run) -> bool:

@@ -52,7 +52,7 @@ def configure(parser: ArgumentParser) -> None:
     add("--any-rates", action=BooleanOptionalAction, help="consent in advance to any rate, decay or momentum")
     add("--archive", action=BooleanOptionalAction, help="keep all data, steps and evidence, without a limit")
     add("--steps", type=between(1, 1 << 40), metavar="K", help="leave once step K is committed")
-    add("--repair", action="store_true", help="first drop the stored files that `verify` finds damaged")
+    add("--repair", action="store_true", help="first check all files, and fetch damaged ones again")
     add(
         "--temporary", action="store_true", help="accept a folder that a reboot empties, and so loses the key"
     )

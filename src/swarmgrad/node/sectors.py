@@ -2,14 +2,33 @@
 
 import errno
 import io
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
+from enum import StrEnum
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any
 
 from swarmgrad.errors import DiskError
 
 SECTOR = 512
+
+
+class Fault(StrEnum):
+    DAMAGED = "is damaged"
+    UNREADABLE = "cannot be read"
+    """This shows nothing about the bytes on the disk, and may pass."""
+
+
+class Unreadable(DiskError):
+    """A file that `join --repair` would give up, as far as it still cannot be read then."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__(errno.EIO, os.strerror(errno.EIO), str(path))
+
+    @property
+    def remedy(self) -> str:
+        return "check the disk and try again, and if this lasts run `swarmgrad join --repair`"
 
 
 @contextmanager
@@ -29,7 +48,8 @@ def read_whole(path: Path) -> bytes:
 
 
 class _Forgiving(io.FileIO):
-    zeroed = False
+    zeroed = 0
+    """So many bytes could not be read."""
 
     def readinto(self, buffer: Any) -> int | None:
         start, room = self.tell(), memoryview(buffer)
@@ -41,7 +61,8 @@ class _Forgiving(io.FileIO):
                 if error.errno != errno.EIO:
                     raise
         count = max(0, min(len(sector), self.seek(0, io.SEEK_END) - start))
-        sector[:count], self.zeroed = bytes(count), True
+        sector[:count] = bytes(count)
+        self.zeroed += count
         self.seek(start + count)
         return count
 
@@ -52,7 +73,7 @@ class _Forgiving(io.FileIO):
         return io.RawIOBase.read(self, -1 if size is None else size)
 
 
-def open_despite_errors(path: Path) -> BinaryIO:
+def open_despite_errors(path: Path) -> "io.BufferedReader[_Forgiving]":
     """Only for a reader that can tell zeros from data."""
     return io.BufferedReader(_Forgiving(path))
 
@@ -66,4 +87,11 @@ def has_bad_sector(path: Path) -> bool:
     with _Forgiving(path) as file:
         while file.read(1 << 20) and not file.zeroed:
             pass
-        return file.zeroed
+        return file.zeroed > 0
+
+
+def unreadable_share(path: Path) -> float:
+    with _Forgiving(path) as file:
+        while file.read(1 << 20):
+            pass
+        return file.zeroed / max(file.tell(), 1)

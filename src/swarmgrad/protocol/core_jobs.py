@@ -199,7 +199,7 @@ class ListData(Job[set[bytes]]):
     spares: frozenset[bytes] = frozenset()
     task: TaskSpec | None = None
     trim: bool = True
-    """First delete what is over the limit."""
+    """First delete what is over the limit, as far as it cannot be a last copy."""
 
 
 @dataclass(frozen=True)

@@ -15,6 +15,7 @@ from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.stragglers import Stragglers
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
+from swarmgrad.protocol.sync.backfill import Backfill
 from swarmgrad.protocol.sync.chain import Chain
 from swarmgrad.protocol.sync.freshness import Freshness
 from swarmgrad.protocol.sync.full_disk import FullDisk
@@ -89,6 +90,7 @@ class Follower:
             reconsider,
             lambda: self.is_abreast,
             self._snapshots.steps_at_once,
+            Backfill(ctx, fetcher, network.searches[0]),
         )
         last = memory.tail[-1] if memory.tail else None
         self.chain = Chain(ctx, last, self._on_block, self._on_saved, memory.gaps, self.commit)
@@ -99,7 +101,8 @@ class Follower:
         """The last word of the peers that I have dialled and my ledger does not list."""
         self.stragglers = Stragglers(ctx)
         self.full_disk = FullDisk(ctx, reconsider)
-        self._old_blocks, self._began_pruned = OldBlocks(ctx, self.replica.backfill.look_again), memory.pruned
+        self._old_blocks = OldBlocks(ctx, network.searches[1], self.replica.backfill.look_again)
+        self._began_pruned = memory.pruned
         self.recovery.see(last)
 
     def start(self) -> None:

@@ -17,6 +17,7 @@ from swarmgrad.protocol.net.punching import Puncher
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.reachability import Reachability
 from swarmgrad.protocol.net.routing import Router
+from swarmgrad.protocol.net.search import Search
 from swarmgrad.protocol.net.serving import Server
 from swarmgrad.protocol.types import net_messages as net
 from swarmgrad.protocol.types.records import Forged, Record
@@ -48,7 +49,9 @@ class Network:
         ctx.relay = self._courier.send
         self.puncher = Puncher(ctx, self._courier, on_profile, lambda: self.links.update())
         self.loader = Loader(ctx, self.fetcher, lambda: self.links.update())
-        self.links: Links = Links(ctx, self.router, self.puncher, neighbours, self.loader.links)
+        self.searches = Search(ctx, lambda: self.links.update()), Search(ctx, lambda: self.links.update())
+        """An archive's, for old steps and for old blocks."""
+        self.links: Links = Links(ctx, self.router, self.puncher, neighbours, self._holders)
         self._replies = Quota(REPLIES_PER_BEAT)
         self._rejects = Quota(REJECTS_PER_BEAT)
         self.ignored: set[PeerId] = set()
@@ -135,6 +138,9 @@ class Network:
                 self.guests.on_refusal(sender, message)
             case net.CallBack() if ctx.serves(sender) and self.may_reply(sender):
                 ctx.effects.append(fx.Probe(sender, message.address))
+
+    def _holders(self) -> set[PeerId]:
+        return self.loader.links().union(*(search.peers for search in self.searches))
 
     def _on_address(self) -> None:
         for peer in sorted(self._ctx.links):

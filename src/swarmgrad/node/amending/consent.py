@@ -113,9 +113,10 @@ def reason_to_sit_out(home: Home, settings: Settings, key: bytes, view: View) ->
     return ""
 
 
-def reshared(settings: Settings, run: Run) -> Settings:
-    """The same limit on the disk, divided to suit the run as amended."""
-    if isinstance(run, Amended) and settings.ledger_bytes:
+def reshared(settings: Settings, run: Run, shelved: int = 0) -> Settings:
+    """The same limit on the disk, divided to suit the run as amended and the data that is `shelved`."""
+    is_outgrown = settings.data_bytes is not None and shelved > settings.data_bytes
+    if (isinstance(run, Amended) or is_outgrown) and settings.ledger_bytes:
         with suppress(UserError):
-            return capacity.with_disk_limit(settings, run, settings.disk_limit)
+            return capacity.with_disk_limit(settings, run, settings.disk_limit, shelved=shelved)
     return settings

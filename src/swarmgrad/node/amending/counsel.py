@@ -10,6 +10,7 @@ from swarmgrad.node.amending.answers import Answers, basis_of, offered, read_ans
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import data_limit
+from swarmgrad.node.storage.shelf import shelved_bytes
 from swarmgrad.protocol.effects import Wishes
 from swarmgrad.protocol.rules import amending
 from swarmgrad.protocol.rules.view import View
@@ -55,7 +56,8 @@ class Counsel:
         self._known = known
         agrees = organizes or not consent.objection(home, settings, answers, view)
         name = record.pending.name if record.pending and agrees else b""
-        room = data_limit(view.run, self._key, consent.reshared(settings, view.run))
+        shares = consent.reshared(settings, view.run, shelved_bytes(home.shards, view.run.task))
+        room = data_limit(view.run, self._key, shares)
         coming = (
             amending.proposed(view.run, view.state, record.pending.motion) if record.pending else view.run
         )

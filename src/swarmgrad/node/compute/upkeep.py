@@ -1,6 +1,7 @@
 """Keeping a peer's history in order: writing checkpoints, completing them from older ones, and pruning."""
 
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 from math import ceil
 
@@ -87,24 +88,27 @@ class Keeper:
     def _prune(self, keep_from: int) -> None:
         """Drop the oldest history first, a checkpoint's worth at a time, until the next writes fit too.
 
-        The step with the lowest loss stays, and so does my last model until a download has replaced it.
+        The step with the lowest loss stays, and so does my last model until a sound one has replaced it.
         """
         if self.disk_bytes is None:
             return
         store, run, coming = self._store, self._run, self._coming()
         steps = [step for step, _ in store.packs("checkpoint")]
         kept = {kind: set(packs) for kind, packs in self._contest.lowest.packs(run).items()}
-        whole = next(filter(self._is_whole, reversed(steps)), None) if self._downloading else None
-        if whole is not None:
-            first = first_needed(run, whole)["aggregate"]
-            kept["checkpoint"].add(whole)
-            kept["aggregate"].update(range(first, whole + run.rules.checkpoint_steps + 1))
+        last = max((step for step in steps if step <= keep_from), default=-1)
+        whole = self._spare_last_whole(steps, kept, self._is_whole) if self._downloading else None
         # By count, so that a peer that returns keeps its old checkpoints until it has newer ones.
         old = steps[: -max(2, ceil(HISTORY_STEPS / run.rules.checkpoint_steps))]
         aged = max((step for step in old if step <= keep_from), default=-1)
         for step in (step for step in steps if aged <= step <= keep_from):
             if step > aged and store.size() + coming <= self.disk_bytes:
                 return
+            if (
+                step == last
+                and whole is None
+                and any(o < step and o not in kept["checkpoint"] for o in steps)
+            ):
+                whole = self._spare_last_whole(steps, kept, self._is_sound)
             delete = store.delete_packs if step == aged else self._leftovers.prune
             for kind, below in first_needed(run, step).items():
                 delete(kind, below, kept[kind])
@@ -112,6 +116,24 @@ class Keeper:
                 # On a full disk, the packs that go next make the room that this takes.
                 with suppress(OSError, Invalid):
                     self._horizon.advance(saved, step, self._contest.lowest)
+
+    def _spare_last_whole(
+        self, steps: list[int], kept: dict[str, set[int]], is_whole: Callable[[int], bool]
+    ) -> int | None:
+        """It is kept with the steps that lead from it to the next checkpoint."""
+        if (whole := next(filter(is_whole, reversed(steps)), None)) is not None:
+            first = first_needed(self._run, whole)["aggregate"]
+            kept["checkpoint"].add(whole)
+            kept["aggregate"].update(range(first, whole + self._run.rules.checkpoint_steps + 1))
+        return whole
+
+    def _is_sound(self, step: int) -> bool:
+        """Whether it is still whole once every byte that it needs has been hashed."""
+        store, first = self._store, first_needed(self._run, step)["aggregate"]
+        packs = [("checkpoint", step), *(("aggregate", number) for number in range(first, step + 1))]
+        for digest in (digest for pack in packs for digest in store.pack_digests(*pack)):
+            store.read(digest)
+        return self._is_whole(step)
 
     def _is_whole(self, step: int) -> bool:
         with suppress(Invalid):

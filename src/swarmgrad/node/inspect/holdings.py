@@ -1,20 +1,19 @@
 """What a peer's folder ought to hold, by its own event log, and whether its files are whole."""
 
 from collections.abc import Callable, Collection
-from contextlib import closing, suppress
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
 
-from swarmgrad.errors import Diverged, Invalid
-from swarmgrad.node.events import EventLog, held_steps, older, parse_events, recent_events
+from swarmgrad.errors import DiskError, Diverged, Invalid
+from swarmgrad.node.events import held_steps, older, parse_events, recent_events
 from swarmgrad.node.home import Home
-from swarmgrad.node.sectors import read_despite_errors
-from swarmgrad.node.storage.packs import Packs, check_packs
-from swarmgrad.node.storage.records import cast_suspicion
+from swarmgrad.node.sectors import Fault, read_despite_errors, read_whole
+from swarmgrad.node.storage.packs import check_packs
 from swarmgrad.node.storage.shelf import is_right
-from swarmgrad.node.storage.store import DATABASE, EARLIER
+from swarmgrad.node.storage.store import EARLIER
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import Run
 
@@ -131,10 +130,16 @@ def duty_of(
     return duty
 
 
-def _held_shards(home: Home, run: Run) -> dict[Path, bool]:
-    """Each data shard that is here, and whether it is right."""
-    paths = {home.shards / name.hex(): name for version in run.versions for name in version.task.shard_names}
-    return {path: is_right(name, read_despite_errors(path)) for path, name in paths.items() if path.exists()}
+def fault_of_shard(path: Path) -> Fault | None:
+    try:
+        return None if is_right(bytes.fromhex(path.name), read_whole(path)) else Fault.DAMAGED
+    except DiskError:
+        return Fault.UNREADABLE
+
+
+def held_shards(home: Home, run: Run) -> dict[Path, Fault | None]:
+    paths = {home.shards / name.hex(): None for version in run.versions for name in version.task.shard_names}
+    return {path: fault_of_shard(path) for path in paths if path.exists()}
 
 
 def earlier_runs(home: Home) -> list[Home]:
@@ -143,30 +148,10 @@ def earlier_runs(home: Home) -> list[Home]:
 
 def check_files(home: Home, run: Run) -> int:
     """Hash every byte of every pack and data shard, and return how many files that was."""
-    shards = _held_shards(home, run)
+    shards = held_shards(home, run)
     try:
-        for path, right in shards.items():
-            require(right, f"{path} is damaged")
+        for path, fault in shards.items():
+            require(not fault, f"{path} {fault}")
         return len(shards) + check_packs(home.packs)
     except Invalid as error:
-        raise Invalid(f"{error}: `swarmgrad join --repair` sets it aside") from error
-
-
-def repair(home: Home, run: Run) -> int:
-    """Set aside what is damaged, and log that the history has gaps. The peer fetches again what it needs."""
-    is_source = run.is_source(home.identity().key)
-    with home.locked():
-        wrong = [path for path, right in _held_shards(home, run).items() if not right]
-        for path in wrong:
-            # It may be the only copy of its other batches.
-            path.replace(path.with_suffix(".damaged")) if is_source else path.unlink()
-        for path in home.path.glob(f"{EARLIER}/*/{home.shards.name}/[0-9a-f]*"):
-            if not path.suffix and not is_right(bytes.fromhex(path.name), read_despite_errors(path)):
-                path.replace(path.with_suffix(".damaged"))
-        home.packs.mkdir(exist_ok=True)
-        cast_suspicion(home.path / DATABASE)
-        stores = [Packs(folder.packs, readonly=False) for folder in (home, *earlier_runs(home))]
-        count = len(wrong) + sum(mend() for packs in stores for _, mend in packs.menders())
-        with closing(EventLog(home.events_file)) as log:
-            log.write("repaired", {"files": count})
-    return count
+        raise Invalid(f"{error}: `swarmgrad join --repair` asks the other members for it") from error

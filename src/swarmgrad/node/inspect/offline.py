@@ -232,3 +232,8 @@ def stored_view(home: Home) -> View | None:
     with suppress(Invalid, UserError, OSError), closing(Reader(home)) as reader:
         return reader.despite_damage(reader.view)
     return None
+
+
+def stored_run(home: Home) -> Run:
+    """With the amendments of its ledger, if that can be read."""
+    return view.run if (view := stored_view(home)) else home.run()

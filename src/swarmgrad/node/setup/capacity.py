@@ -16,7 +16,7 @@ from swarmgrad.node.compute import leftovers
 from swarmgrad.node.events import ROTATE_BYTES
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import ledger_size
-from swarmgrad.node.setup.task_memory import activation_bytes, frozen_bytes, library_bytes
+from swarmgrad.node.setup.task_memory import OWN_BYTES, activation_bytes, frozen_bytes, library_bytes
 from swarmgrad.node.setup.workload import expected_peers
 from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
 from swarmgrad.node.storage.shelf import footprint
@@ -102,12 +102,20 @@ def peak_memory(run: Run, settings: Settings) -> float:
     return memory_needed(run, settings) + leftovers.MOST_BYTES
 
 
-def whole_memory(run: Run, settings: Settings) -> str:
-    """All that the peer's process will take, in words. With a GPU, the model is still built on the host."""
+def _forecast(run: Run, settings: Settings) -> float:
+    """All that the peer's process will take. With a GPU, the model is still built on the host."""
     activations = activation_bytes(run.task) if settings.device == "cpu" else 0
-    size = peak_memory(run, settings) + library_bytes(run) + frozen_bytes(run.task) + (activations or 0)
-    unknown = ", and more for the task's own activations and data" if activations is None else ""
-    return f"about {amount(ESTIMATE_SLACK * size)}{unknown}"
+    return peak_memory(run, settings) + library_bytes(run) + frozen_bytes(run.task) + (activations or 0)
+
+
+def whole_memory(run: Run, settings: Settings) -> str:
+    is_unknown = settings.device == "cpu" and activation_bytes(run.task) is None
+    unknown = ", and more for the task's own activations and data" if is_unknown else ""
+    return f"about {amount(ESTIMATE_SLACK * _forecast(run, settings))}{unknown}"
+
+
+def _roomy(run: Run, settings: Settings) -> float:
+    return ROOMY * _forecast(run, replace(settings, mapped=False))
 
 
 def history_needed(run: Run, settings: Settings) -> int:
@@ -127,7 +135,7 @@ def needs(run: Run) -> tuple[str, str]:
     """Of memory and of disk, in sentences for an organizer."""
     least = Settings(mapped=True)
     disk, less = (amount(least_disk(run, each)) for each in (least, Settings()))
-    roomy = amount(ROOMY * memory_needed(run, Settings()) + frozen_bytes(run.task))
+    roomy = amount(_roomy(run, Settings()))
     choice = f", or {less} if it has {roomy} of memory free" * (less != disk)
     return (
         f"In memory, a peer without a GPU will take {whole_memory(run, least)}.",
@@ -201,8 +209,13 @@ def least_disk(run: Run, settings: Settings) -> int:
     return history_needed(run, settings) + data_needed(run) + ledger_needed(run)
 
 
-def with_disk_limit(settings: Settings, run: Run, limit: int | None = None, room: float = inf) -> Settings:
-    """Share a volunteer's disk between history, data and ledger. The default grows if there is `room`."""
+def with_disk_limit(
+    settings: Settings, run: Run, limit: int | None = None, room: float = inf, shelved: int = 0
+) -> Settings:
+    """Share a volunteer's disk between history, data and ledger. The default grows if there is `room`.
+
+    The data that is `shelved` may be the last copy, so it comes before any history that can be spared.
+    """
     history, data = history_needed(run, settings), data_needed(run)
     least = ledger_needed(run)
     most = max(least, USUAL_LEDGER_ROOM)
@@ -215,6 +228,7 @@ def with_disk_limit(settings: Settings, run: Run, limit: int | None = None, room
             f"this run must keep {amount(history)} of history, {amount(data)} of data and "
             f"{amount(least)} for its ledger and log: raise --disk-gb"
         )
+    data = max(data, min(shelved, limit - history - least))
     # A folder that follows a successor also keeps the last checkpoint of the run before, for good.
     history = min(history + _state_bytes(run) * bool(run.start), limit - data - least)
     ledger = min(max((limit - history - data) // 2, least), most)
@@ -232,15 +246,25 @@ def data_limit(run: Run, key: bytes, settings: Settings) -> int | None:
 
 
 def free_memory() -> int:
-    """A container, a systemd unit or `ulimit` may allow less than the machine has."""
-    limits = [psutil.virtual_memory().available]
+    """What is left. A container, a systemd unit or `ulimit` may allow less than the machine has."""
+    left = [psutil.virtual_memory().available]
     if (own := resource.getrlimit(resource.RLIMIT_DATA)[0]) != resource.RLIM_INFINITY:
-        limits.append(own)
+        used = psutil.Process().memory_info()
+        left.append(own - getattr(used, "data", used.rss))
     with suppress(OSError):
         for file in _cgroup_limits():
             with suppress(OSError, ValueError):
-                limits.append(int(file.read_text()))
-    return min(limits)
+                left.append(int(file.read_text()) - _held_in_cgroup(file.parent))
+    return max(0, min(left))
+
+
+def _held_in_cgroup(folder: Path) -> int:
+    """Without the cached files, which the kernel gives up when memory is needed."""
+    with suppress(FileNotFoundError):
+        counts = dict(map(str.split, (folder / "memory.stat").read_text().splitlines()))
+        names = ("total_rss", "total_shmem") if "total_rss" in counts else ("anon", "shmem")
+        return sum(int(counts.get(name, 0)) for name in names)
+    return 0
 
 
 def _cgroup_limits() -> Iterator[Path]:
@@ -267,8 +291,8 @@ def check_founders_memory(floats: int) -> None:
 def fit_memory(run: Run, settings: Settings) -> Settings:
     """Only what a peer is sure to need can turn it away, and its activations are a guess."""
     free, frozen = free_memory(), frozen_bytes(run.task) * (settings.device == "cpu")
-    roomy = ROOMY * memory_needed(run, replace(settings, mapped=False)) + frozen
-    settings = replace(settings, mapped=free < roomy)
+    # The interpreter is part of the forecast, and has its memory already.
+    settings = replace(settings, mapped=free + OWN_BYTES < _roomy(run, settings))
     if free < (needed := memory_needed(run, settings) + frozen):
         raise UserError(
             f"this run needs at least {amount(needed)} of memory and {amount(free)} is free: "

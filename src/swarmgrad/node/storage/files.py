@@ -18,7 +18,7 @@ def disk_errors() -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        if error.errno is None:
+        if error.errno is None or isinstance(error, DiskError):
             raise
         raise DiskError(error.errno, error.strerror, error.filename) from error
 

@@ -9,7 +9,8 @@ A few deleted packs are kept as spares for later ones to overwrite, which saves 
 freeing and allocating their disk blocks at every step.
 
 A damaged pack is set aside until a good copy is written or its step is pruned. A read that fails shows
-nothing about the bytes on the disk, so it changes no file.
+nothing about the bytes on the disk, so it changes no file: the blob counts as lacking until a read succeeds.
+Only its owner sets such a pack aside, and it is taken back if it turns out to be sound.
 """
 
 import errno
@@ -20,13 +21,13 @@ import struct
 import threading
 from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob, derive
-from swarmgrad.errors import Invalid
-from swarmgrad.node.sectors import naming
+from swarmgrad.errors import DiskError, Invalid
+from swarmgrad.node.sectors import Fault, Unreadable, naming
 from swarmgrad.node.storage.files import sync, sync_directory
 from swarmgrad.node.storage.uncached import UncachedWriter
 
@@ -59,10 +60,13 @@ class _Pack:
             return None
         return blob if blob.digest == digest else None
 
-    def is_sound(self) -> bool:
+    @property
+    def is_filled(self) -> bool:
         framing = len(_MAGIC) + len(self.extents) * _ENTRY.size + _TRAILER.size
-        filled = self.size == framing + sum(size for _, size in self.extents.values())
-        return filled and all(map(self.read, self.extents))
+        return self.size == framing + sum(size for _, size in self.extents.values())
+
+    def is_sound(self) -> bool:
+        return self.is_filled and all(map(self.read, self.extents))
 
 
 @dataclass(slots=True)
@@ -78,28 +82,56 @@ class Packs:
     """The packs in one directory, with their indexes in memory. No I/O happens under `_lock`."""
 
     def __init__(self, directory: Path, readonly: bool) -> None:
-        self._directory = directory
-        self._lock, self._naming = threading.Lock(), threading.Lock()
+        self._directory, self._readonly = directory, readonly
+        self._lock, self._naming, self._mending = threading.Lock(), threading.Lock(), threading.Lock()
         self._packs: dict[Path, _Pack] = {}
         self._holders: dict[bytes, list[_Pack]] = {}
         self._spares: list[_Spare] = []
-        self._damaged: dict[Path, int] = {}
-        """The sizes of those that are set aside, by their former paths."""
+        self._faults: dict[_Pack, dict[bytes, Fault]] = {}
+        """The blobs whose last read has failed."""
+        self._strays: dict[Path, int] = {}
+        """The sizes of the files that are not listed, since they are set aside or cannot be read."""
+        self._unread: set[Path] = set()
+        """Those of them that may yet be sound."""
+        self.losses = self.returns = 0
+        """How often something has turned out to be lacking, and how often it could be read after all."""
         for path in sorted(directory.glob("*")):
-            with suppress(FileNotFoundError), _outlasting_read_errors():
-                if path.suffix == _DAMAGED:
-                    self._damaged[path.with_suffix(_FINISHED)] = path.stat().st_size
-                elif path.suffix == _UNFINISHED and not readonly:
+            if path.suffix in (_FINISHED, _DAMAGED):
+                self._list(path)
+            elif path.suffix == _UNFINISHED and not readonly:
+                with suppress(FileNotFoundError), _outlasting_read_errors():
                     path.unlink()
-                elif path.suffix == _FINISHED:
-                    try:
-                        self._add(_load(path))
-                    except (Invalid, struct.error):
-                        if not readonly:
-                            self._set_aside(path)
         if not readonly:
             # The last process may have died between naming a pack and syncing the name.
             sync_directory(directory)
+
+    def _list(self, path: Path) -> None:
+        size = 0
+        with suppress(FileNotFoundError), self._naming:
+            with _outlasting_read_errors():
+                size = path.stat().st_size
+                return self._take_back(path, size) if path.suffix == _DAMAGED else self._take(path)
+            with self._lock:
+                self._strays[path] = size
+                self._unread.add(path)
+        return None
+
+    def _take(self, path: Path) -> None:
+        try:
+            self._add(_load(path))
+        except (Invalid, struct.error):
+            if not self._readonly:
+                self._set_aside(path)
+
+    def _take_back(self, path: Path, size: int) -> None:
+        with suppress(Invalid, struct.error):
+            if not self._readonly and (pack := _load(path)).is_sound():
+                self._add(replace(pack, path=path.replace(path.with_suffix(_FINISHED))))
+                return self._forget_stray(path)
+        with self._lock:
+            self._strays[path] = size
+            self._unread.discard(path)
+        return None
 
     def write(self, kind: str, number: int, blobs: Iterable[Blob]) -> None:
         if not _KIND.fullmatch(kind):
@@ -138,23 +170,47 @@ class Packs:
         sync_directory(self._directory)
         for spare in renamed:
             spare.usable = True
-        self._add(_Pack(path, kind, number, size, _extents(index)))
-        self._drop_damaged(path)
+        self._add(pack := _Pack(path, kind, number, size, _extents(index)))
+        self._drop_stray(path.with_suffix(_DAMAGED))
+        self._drop_parts_of(pack)
+
+    def _drop_parts_of(self, whole: _Pack) -> None:
+        """Such as what was sound in a damaged copy of it."""
+        with self._naming:
+            with self._lock:
+                others = {pack for digest in whole.extents for pack in self._holders.get(digest, ())}
+                place, is_listed = (whole.kind, whole.number), whole in others
+                alike = (pack for pack in others - {whole} if (pack.kind, pack.number) == place and is_listed)
+                for pack in (parts := [pack for pack in alike if pack.extents.keys() < whole.extents.keys()]):
+                    self._forget(pack.path)
+            for pack in parts:
+                pack.path.unlink(missing_ok=True)
 
     def read(self, digest: bytes) -> Blob | None:
         with self._lock:
             holders = self._holders.get(digest, [])[::-1]
-        for pack in holders:
-            with _outlasting_read_errors():
-                if blob := pack.read(digest):
-                    return blob
-            with self._lock:
-                self._release(pack, [digest])
-        return None
+        return next(filter(None, (self._read(pack, digest) for pack in holders)), None)
+
+    def _read(self, pack: _Pack, digest: bytes) -> Blob | None:
+        blob, fault = None, Fault.UNREADABLE
+        with _outlasting_read_errors():
+            blob, fault = pack.read(digest), Fault.DAMAGED
+        with self._lock:
+            was_lacking = digest in self._faults.get(pack, ())
+            if blob and was_lacking:
+                self.returns += 1
+                del self._faults[pack][digest]
+                if not self._faults[pack]:
+                    del self._faults[pack]
+            elif not blob and self._packs.get(pack.path) is pack:
+                self._faults.setdefault(pack, {})[digest] = fault
+                if not was_lacking:
+                    self.losses += 1
+        return blob
 
     def has(self, digest: bytes) -> bool:
         with self._lock:
-            return digest in self._holders
+            return any(digest not in self._faults.get(pack, ()) for pack in self._holders.get(digest, ()))
 
     def sizes(self, kind: str) -> list[tuple[int, int]]:
         totals: dict[int, int] = {}
@@ -175,43 +231,87 @@ class Packs:
                 if spares >= _SPARES_PER_KIND or pack.size > _MAX_SPARE_BYTES or not self._keep_spare(pack):
                     pack.path.unlink(missing_ok=True)
         with self._lock:
-            damaged = list(self._damaged)
-        for path in damaged:
-            if (name := _NAME.fullmatch(path.name)) and name[1] == kind and int(name[2]) < below:
-                self._drop_damaged(path)
+            strays = list(self._strays)
+        for path in strays:
+            name = _NAME.fullmatch(path.with_suffix(_FINISHED).name)
+            if name and name[1] == kind and int(name[2]) < below and int(name[2]) not in kept:
+                self._drop_stray(path)
 
     def menders(self) -> list[tuple[int, Callable[[], bool]]]:
-        """For each pack, newest first: its size, and a call that sets it aside if it is damaged."""
+        """For each pack, newest first: its size, and a call that mends it and tells if it was damaged."""
         with self._lock:
             packs = sorted(self._packs.values(), key=lambda pack: -pack.number)
-        return [(pack.size, partial(self._mend, pack)) for pack in packs]
+        return [(pack.size, partial(self._was_damaged, pack)) for pack in packs]
 
-    def _mend(self, pack: _Pack) -> bool:
-        with _outlasting_read_errors():
-            if pack.is_sound() or self._packs.get(pack.path) is not pack:
-                return False
-            if sound := [digest for digest in pack.extents if pack.read(digest)]:
-                self.write(pack.kind, pack.number, filter(None, map(pack.read, sound)))
-            # A pack with the same blobs has the same name, and another thread may just have written one.
-            with self._naming:
-                if not all(map(pack.read, pack.extents)):
-                    self._set_aside(pack.path)
-            return True
-        return False
+    def _was_damaged(self, pack: _Pack) -> bool:
+        return self._mend(pack) is Fault.DAMAGED
+
+    def check_again(self) -> int:
+        """Only the files of which a read has failed. Returns how many were damaged."""
+        with self._lock:
+            unread, packs = list(self._unread), list(self._faults)
+        for path in unread:
+            self._list(path)
+            if path not in self._unread:
+                self.returns += 1
+        return sum(map(self._was_damaged, packs))
+
+    def repair(self) -> dict[Path, Fault]:
+        """On the owner's word, this also sets aside what cannot be read."""
+        faults = {path: Fault.UNREADABLE for path in self._unread if path.suffix == _FINISHED}
+        for path in faults:
+            self._set_aside(path)
+        for pack in list(self._packs.values()):
+            if fault := self._mend(pack, despite_errors=True):
+                faults[pack.path] = fault
+        return faults
+
+    def _mend(self, pack: _Pack, *, despite_errors: bool = False) -> Fault | None:
+        """Write its blobs again, from it or from other packs. If some are lacking, it is set aside."""
+        with self._mending:
+            if self._packs.get(pack.path) is not pack:
+                return None
+            lacking = [digest for digest in pack.extents if not self._read(pack, digest)]
+            with self._lock:
+                unreadable = Fault.UNREADABLE in self._faults.get(pack, {}).values()
+            if (pack.is_filled and not lacking) or self._packs.get(pack.path) is not pack:
+                return None
+            gone = {digest for digest in lacking if not self.read(digest)}
+            if gone and unreadable and not despite_errors:
+                return Fault.UNREADABLE
+            with _outlasting_read_errors():
+                if sound := [digest for digest in pack.extents if digest not in gone]:
+                    self.write(pack.kind, pack.number, map(self._read_again, sound))
+                # A pack with the same blobs has the same name, and another thread may just have written one.
+                with self._naming:
+                    if not all(self._read(pack, digest) for digest in gone):
+                        self._set_aside(pack.path)
+                return Fault.UNREADABLE if unreadable else Fault.DAMAGED
+            return Fault.UNREADABLE
+
+    def _read_again(self, digest: bytes) -> Blob:
+        if (blob := self.read(digest)) is None:
+            raise OSError(errno.EIO, "A blob can no longer be read")
+        return blob
 
     def _set_aside(self, path: Path) -> None:
         with self._lock:
             self._forget(path)
+        self._forget_stray(path)
         with suppress(FileNotFoundError):
-            size = path.replace(path.with_suffix(_DAMAGED)).stat().st_size
+            size = (aside := path.replace(path.with_suffix(_DAMAGED))).stat().st_size
             with self._lock:
-                self._damaged[path] = size
+                self._strays[aside] = size
 
-    def _drop_damaged(self, path: Path) -> None:
+    def _forget_stray(self, path: Path) -> None:
         with self._lock:
-            size = self._damaged.pop(path, None)
-        if size is not None:
-            path.with_suffix(_DAMAGED).unlink(missing_ok=True)
+            self._strays.pop(path, None)
+            self._unread.discard(path)
+
+    def _drop_stray(self, path: Path) -> None:
+        if path in self._strays:
+            self._forget_stray(path)
+            path.unlink(missing_ok=True)
 
     def delete_spares(self) -> None:
         with self._lock:
@@ -221,7 +321,7 @@ class Packs:
 
     def size(self) -> int:
         with self._lock:
-            others = sum(spare.size for spare in self._spares) + sum(self._damaged.values())
+            others = sum(spare.size for spare in self._spares) + sum(self._strays.values())
             return sum(pack.size for pack in self._packs.values()) + others
 
     def _keep_spare(self, pack: _Pack) -> bool:
@@ -249,6 +349,7 @@ class Packs:
             return [pack for pack in self._packs.values() if pack.kind == kind]
 
     def _add(self, pack: _Pack) -> None:
+        self._forget_stray(pack.path)
         with self._lock:
             self._forget(pack.path)
             self._packs[pack.path] = pack
@@ -257,12 +358,10 @@ class Packs:
 
     def _forget(self, path: Path) -> None:
         if pack := self._packs.pop(path, None):
-            self._release(pack, pack.extents)
-
-    def _release(self, pack: _Pack, digests: Iterable[bytes]) -> None:
-        for digest in digests:
-            if others := [other for other in self._holders.pop(digest, ()) if other is not pack]:
-                self._holders[digest] = others
+            self._faults.pop(pack, None)
+            for digest in pack.extents:
+                if others := [other for other in self._holders.pop(digest, ()) if other is not pack]:
+                    self._holders[digest] = others
 
 
 @contextmanager
@@ -283,6 +382,8 @@ def check_packs(directory: Path) -> int:
                 if not _load(path).is_sound():
                     raise Invalid(f"{path} is damaged")
             count += 1
+        except DiskError as error:
+            raise Unreadable(path) from error
         except (Invalid, FileNotFoundError, struct.error):
             # A running peer may have pruned it just now.
             if path.exists():
@@ -291,7 +392,7 @@ def check_packs(directory: Path) -> int:
 
 
 def _load(path: Path) -> _Pack:
-    name = _NAME.fullmatch(path.name)
+    name = _NAME.fullmatch(path.with_suffix(_FINISHED).name)
     size = path.stat().st_size
     room = size - len(_MAGIC) - _TRAILER.size
     if not name or room < 0:

@@ -46,7 +46,7 @@ PRAGMA wal_autocheckpoint = 256;
 PRAGMA journal_size_limit = 2097152;
 """
 _NO_LOCKS = "vfs=unix-none"
-_SUSPECT = ".suspect"
+SUSPECT = ".suspect"
 _CACHE_KIB = 256
 _FEW_PAGES, _UNUSED_SHARE = 256, 0.5
 _LOG_HEADER_BYTES = 32
@@ -117,16 +117,17 @@ class Records:
         with (
             self._write_lock,
             self._plain_errors(),
+            closing(sqlite3.connect("", isolation_level=None)) as pages,
             closing(sqlite3.connect("", isolation_level=None)) as copy,
         ):
-            self._check(self._writer, "named")
-            last = _height(self._writer)
+            # This fails unless every page can be read. A query would take such an error for damage.
+            self._writer.backup(pages)
+            self._check(pages, "named")
+            last = _height(pages)
             (page_size,) = self._writer.execute("PRAGMA page_size").fetchone()
             copy.executescript(f"PRAGMA page_size = {page_size}; {_SCHEMA} BEGIN;")
-            copy.executemany(
-                "INSERT INTO named VALUES (?, ?, ?)", self._writer.execute("SELECT * FROM named")
-            )
-            copy.executemany("INSERT OR REPLACE INTO ledger VALUES (?, ?, ?)", _sound_blocks(self._writer))
+            copy.executemany("INSERT INTO named VALUES (?, ?, ?)", pages.execute("SELECT * FROM named"))
+            copy.executemany("INSERT OR REPLACE INTO ledger VALUES (?, ?, ?)", _sound_blocks(pages))
             copy.execute("COMMIT")
             if _height(copy) != last:
                 raise self._damage(f"the last record in {self._path} is damaged")
@@ -261,7 +262,7 @@ class Records:
 
     def _looks_sound(self) -> bool:
         """The mark is used up. If a crash cuts the full check short, the damage will leave another."""
-        mark = _beside(self._path, _SUSPECT)
+        mark = _beside(self._path, SUSPECT)
         with suppress(Invalid):
             if not mark.exists() and (height := self.height()) > RECENT:
                 return bool(self.records(height + 1 - RECENT, RECENT))
@@ -338,7 +339,7 @@ def _forbids_writing(path: Path) -> bool:
 def cast_suspicion(path: Path) -> None:
     """Have the next start check the whole database."""
     with suppress(OSError):
-        _beside(path, _SUSPECT).touch()
+        _beside(path, SUSPECT).touch()
 
 
 def _readable_rows(path: Path) -> Iterator[tuple[str, Any]]:

@@ -1,39 +1,51 @@
-"""Moving a damaged database aside, and copying what is sound in it to a new one. This may be cut short."""
+"""Moving a damaged database aside, and copying what is sound in it to a new one. This may be cut short.
+
+SQLite reports a failed read as damage. So the verdict and the salvage are both taken from a copy, of which
+every byte has been read. Only `despite_errors`, which is the owner's word, gives up on a bad sector.
+"""
 
 import errno
 import shutil
-from contextlib import ExitStack, closing, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import count, takewhile
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from swarmgrad.errors import Invalid
-from swarmgrad.node.sectors import has_bad_sector, open_despite_errors
+from swarmgrad.errors import DiskError, Invalid
+from swarmgrad.node.sectors import Unreadable, has_bad_sector, open_despite_errors, unreadable_share
 from swarmgrad.node.storage.files import sync_directory
-from swarmgrad.node.storage.records import Records, cast_suspicion
+from swarmgrad.node.storage.records import SUSPECT, Records, cast_suspicion
 
 _PAGE_COUNT = slice(28, 32)
 """In SQLite's header. Where it is zero, the file's size counts."""
 _PAGE_SIZE = slice(16, 18)
-_SUFFIXES = "", "-wal", "-shm"
+_CONTENTS = "", "-wal"
+_SUFFIXES = *_CONTENTS, "-shm"
+_MOST_BAD_SECTORS = 0.5
+"""If a larger share of a database cannot be read, it is the drive or its cable that has failed."""
 
 
-def open_or_rescue(database: Path) -> Records:
-    unfinished = Path(f"{database}.rescuing")
+def open_or_rescue(database: Path, *, despite_errors: bool = False) -> Records:
+    unfinished, copy = Path(f"{database}.rescuing"), Path(f"{database}.copy")
     if unfinished.exists() and not database.exists() and (kept := _kept(database)):
         _move(database, kept[-1])
-    try:
-        records = _open(database, readonly=False)
-    except Invalid:
-        unfinished.touch()
-        sync_directory(database.parent)
-        _move(database, Path(f"{database}.damaged{len(_kept(database)) + 1}"))
-        records = Records(database, readonly=False)
+    if (records := _try_opening(database, readonly=False)) is None:
+        if _is_damaged(database, copy, despite_errors):
+            unfinished.touch()
+            sync_directory(database.parent)
+            _move(database, Path(f"{database}.damaged{len(_kept(database)) + 1}"))
+        try:
+            records = Records(database, readonly=False)
+        except Invalid as error:
+            raise DiskError(errno.EIO, "Reads fail now and then", str(database)) from error
     with ExitStack() as opened:
         opened.enter_context(closing(records))
         if unfinished.exists():
-            for damaged in _kept(database):
-                _salvage(records, damaged, Path(f"{database}.copy"))
+            for damaged in (kept := _kept(database)):
+                # An earlier rescue has dealt with the bad sectors of all but the last.
+                with _copied(damaged, copy, despite_errors or damaged != kept[-1]):
+                    _salvage(records, copy)
             cast_suspicion(database)
             unfinished.unlink()
             sync_directory(database.parent)
@@ -42,66 +54,101 @@ def open_or_rescue(database: Path) -> Records:
     return records
 
 
-def _open(database: Path, *, readonly: bool) -> Records:
-    """An error in reading counts as damage if a sector still fails when it is read by itself."""
+def _try_opening(database: Path, *, readonly: bool) -> Records | None:
+    """None if it is damaged, or if a read has failed."""
     try:
         return Records(database, readonly)
+    except Invalid:
+        return None
     except OSError as error:
-        files = filter(Path.exists, (Path(f"{database}{suffix}") for suffix in _SUFFIXES))
-        if error.errno == errno.EIO and (bad := next(filter(has_bad_sector, files), None)):
-            raise Invalid(f"{bad} has a bad sector") from error
-        raise
+        if error.errno != errno.EIO or not any(map(has_bad_sector, _files(database))):
+            raise
+    return None
 
 
-def _salvage(records: Records, damaged: Path, copy: Path) -> None:
-    records.salvage(damaged)
-    _salvage_without_first_page(records, damaged, copy)
+def _files(database: Path) -> list[Path]:
+    return [file for suffix in _CONTENTS if (file := Path(f"{database}{suffix}")).exists()]
 
 
-def _salvage_without_first_page(records: Records, damaged: Path, copy: Path) -> None:
-    """SQLite reads nothing if that page is damaged. It only says where the tables are, as any other does."""
+def _is_damaged(database: Path, copy: Path, despite_errors: bool) -> bool:
+    if despite_errors and unreadable_share(database) > _MOST_BAD_SECTORS:
+        raise DiskError(errno.EIO, "Most of this file cannot be read", str(database))
+    if despite_errors and any(map(has_bad_sector, _files(database))):
+        return True
+    with _copied(database, copy, despite_errors=False):
+        cast_suspicion(copy)
+        try:
+            with closing(Records(copy, readonly=False)) as records:
+                return records.created
+        except Invalid:
+            return True
+
+
+@contextmanager
+def _copied(database: Path, copy: Path, despite_errors: bool) -> Iterator[None]:
     _delete(copy)
     try:
-        Records(copy, readonly=False).close()
-        blank = copy.read_bytes()
-        page = bytearray(blank[: int.from_bytes(blank[_PAGE_SIZE])])
-        page[_PAGE_COUNT] = bytes(4)
-        for suffix in _SUFFIXES[:2]:
-            if (file := Path(f"{damaged}{suffix}")).exists():
-                with open_despite_errors(file) as source, open(f"{copy}{suffix}", "wb") as target:
-                    shutil.copyfileobj(source, target)
-        with copy.open("r+b") as opened:
-            opened.write(page)
-        records.salvage(copy)
+        for file in _files(database):
+            target = Path(f"{copy}{file.name.removeprefix(database.name)}")
+            with open_despite_errors(file) as source, target.open("wb") as opened:
+                shutil.copyfileobj(source, opened)
+                if source.raw.zeroed and not despite_errors:
+                    raise Unreadable(file)
+        yield
     finally:
         _delete(copy)
 
 
-def _delete(database: Path) -> None:
-    for suffix in _SUFFIXES:
-        Path(f"{database}{suffix}").unlink(missing_ok=True)
+def _salvage(records: Records, copy: Path) -> None:
+    """SQLite reads nothing if its first page is damaged. That only says where the tables are."""
+    records.salvage(copy)
+    _delete(blank := Path(f"{copy}.blank"))
+    try:
+        Records(blank, readonly=False).close()
+        content = blank.read_bytes()
+    finally:
+        _delete(blank)
+    page = bytearray(content[: int.from_bytes(content[_PAGE_SIZE])])
+    page[_PAGE_COUNT] = bytes(4)
+    with copy.open("r+b") as opened:
+        opened.write(page)
+    records.salvage(copy)
 
 
-def is_lost(database: Path) -> bool:
+def _delete(scratch: Path) -> None:
+    for suffix in *_SUFFIXES, SUSPECT:
+        Path(f"{scratch}{suffix}").unlink(missing_ok=True)
+
+
+def is_lost(database: Path, *, despite_errors: bool = False) -> bool:
     """Missing, or so damaged that a rescue would find no block. Trouble that may pass is no loss."""
     if not database.exists():
         return True
     with suppress(OSError):
-        try:
-            _open(database, readonly=True).close()
-        except Invalid:
-            with TemporaryDirectory() as folder, closing(Records(Path(folder, "trial"), False)) as trial:
-                _salvage(trial, database, Path(folder, "copy"))
-                return not trial.height()
+        if _opens(database):
+            return False
+        with TemporaryDirectory() as folder:
+            if _is_damaged(database, copy := Path(folder, "copy"), despite_errors):
+                trial = Records(Path(folder, "trial"), readonly=False)
+                with closing(trial), _copied(database, copy, despite_errors):
+                    _salvage(trial, copy)
+                    return not trial.height()
     return False
 
 
-def rescue_if_damaged(database: Path) -> None:
-    """For a reader that holds the folder, in which no peer of this run will start again."""
-    if not Path(f"{database}.rescuing").exists():
-        with suppress(Invalid):
-            return _open(database, readonly=True).close() if database.exists() else None
-    return open_or_rescue(database).close()
+def _opens(database: Path) -> bool:
+    if records := _try_opening(database, readonly=True):
+        records.close()
+    return records is not None
+
+
+def rescue_if_damaged(database: Path, *, despite_errors: bool = False) -> bool:
+    """For one who holds the folder. Returns whether it was rescued, and so has lost its votes."""
+    if Path(f"{database}.rescuing").exists() or (database.exists() and not _opens(database)):
+        cast_suspicion(database)
+        with closing(open_or_rescue(database, despite_errors=despite_errors)) as records:
+            return records.created
+    return False
 
 
 def _kept(database: Path) -> list[Path]:

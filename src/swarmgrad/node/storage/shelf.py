@@ -8,7 +8,6 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from functools import cached_property
-from itertools import chain
 from pathlib import Path
 
 from swarmgrad.crypto import merkle
@@ -28,6 +27,10 @@ LATE_SECONDS = 0.5
 STARVED_SECONDS = 120.0
 DRAFT = ".partial"
 """One name for all writes, so that crashes leave no litter."""
+DOUBTED = ".doubted"
+"""An empty file of this suffix stands beside a shard whose last read failed, or found it damaged."""
+SHED = ".shed"
+"""An empty file, by which the owner allows one start to delete even last copies to get within the limit."""
 
 
 def is_right(name: bytes, data: Buffer) -> bool:
@@ -42,6 +45,11 @@ def footprint(size: int) -> int:
 def room_for(files: Iterable[Path]) -> int:
     """The limit under which a shelf can keep all these files."""
     return sum(footprint(path.stat().st_size) for path in files)
+
+
+def shelved_bytes(folder: Path, task: TaskSpec) -> int:
+    """The room that the shards of this data take now."""
+    return room_for(filter(Path.exists, (folder / name.hex() for name in {*task.shard_names})))
 
 
 class Shelf:
@@ -74,6 +82,8 @@ class Shelf:
         """What each start tests the machine on, and each newcomer's. It outlives any change of the data."""
         self.starting = request is not None
         """Until the machine has been tested. Whatever the task reads meanwhile is for that."""
+        self.knows_all_data = True
+        """False while the ledger stops at a damaged block. A strange file may then be of later data."""
         self._basic: set[bytes] = set()
         """What the task read while it was being built, and will read again after a restart."""
         self._building = False
@@ -149,8 +159,30 @@ class Shelf:
                 return self._put(job.blob.digest, job.blob.data, job.needed)
             self._files.update(self._listing())
             if job.trim:
-                self._make_room(0, chain(self._expendable(b""), self._last_resorts()))
+                self._trim()
+            for name in list(self._doubted):
+                self._note_use(name, sound=self._load(name) is not None)
             return set(self._files)
+
+    def _trim(self) -> None:
+        """A limit is no reason to delete what may be a last copy, since it may be out of date."""
+        self._make_room(0, self._expendable(b""))
+        if self.knows_all_data and (permission := self._folder / SHED).exists():
+            self._make_room(0, self._last_resorts())
+            permission.unlink()
+
+    @cached_property
+    def _doubted(self) -> set[bytes]:
+        return {name for name in self._files if self._doubt_of(name).exists()}
+
+    def _doubt_of(self, name: bytes) -> Path:
+        return self._folder / (name.hex() + DOUBTED)
+
+    def _note_doubt(self, name: bytes, *, doubted: bool) -> None:
+        if doubted != (name in self._doubted):
+            (self._doubted.add if doubted else self._doubted.remove)(name)
+            with suppress(OSError):
+                self._doubt_of(name).touch() if doubted else self._doubt_of(name).unlink()
 
     def _lay_out(self, name: bytes) -> bool:
         if (data := self._find(name)) is not None:
@@ -257,8 +289,10 @@ class Shelf:
         with self._lock:
             if name in self._files:
                 self._files.move_to_end(name)
-                if not sound and self._request:
-                    self._request(name)
+                if self._request:
+                    self._note_doubt(name, doubted=not sound)
+                    if not sound:
+                        self._request(name)
 
     @property
     def is_starved(self) -> bool:
@@ -294,14 +328,20 @@ class Shelf:
         """`forced` is for a file without which I cannot take part."""
         size = footprint(len(data))
         if self._has(name) and self._load(name) is not None:
+            self._note_doubt(name, doubted=False)
             return []
         if self._limit is not None and size > self._limit:
             return [name]
-        if self._files.pop(name, None) is not None:
-            (self._folder / name.hex()).unlink(missing_ok=True)  # A damaged copy, whose room is needed.
+        if self._files.get(name, 0) >= size and (self._folder / name.hex()).exists():
+            self._store(name, data)  # The damaged copy stays until this takes its place.
+            return []
+        self._files.pop(name, None)
         if merkle.part_named(name) and not forced:
             size += self._set_aside()
-        dropped = self._make_room(size, chain(self._expendable(name), self._last_resorts() if forced else ()))
+        dropped = self._make_room(size, self._expendable(name))
+        if forced:
+            size -= max(0, self._excess(0))  # It displaces no more than it takes, whatever the limit is.
+            dropped += self._make_room(size, self._last_resorts())
         if self._excess(size) > 0:
             return [*dropped, name]
         self._store(name, data)
@@ -312,6 +352,7 @@ class Shelf:
         self._folder.mkdir(parents=True, exist_ok=True)
         write_whole(self._folder / name.hex(), data, self._folder / DRAFT)
         self._files[name] = footprint(len(data))
+        self._note_doubt(name, doubted=False)
         if part := merkle.part_named(name):
             self._levels.add(part.level)
 
@@ -345,6 +386,7 @@ class Shelf:
                 self._store(part.name, batch)
                 kept += self._files[part.name]
         (self._folder / name.hex()).unlink(missing_ok=True)
+        self._note_doubt(name, doubted=False)
         return self._files.pop(name) - kept
 
     def _shard_of(self, name: bytes) -> bytes:
@@ -368,7 +410,8 @@ class Shelf:
 
     def _expendable(self, newcomer: bytes) -> Iterator[list[bytes]]:
         """What may make way for a new file, in groups. None can be the last copy of a shard in use."""
-        others = [name for name in self._files if name not in self._present]
+        known = (name for name in self._files if self.knows_all_data or self._is_shared(name))
+        others = [name for name in known if name not in self._present]
         earlier = [name for name in others if self._is_earlier(name) and not self._is_vital(name)]
         # Another run's files go first. A trial may yet need the held-out files of the last data.
         files = {name: None for name in earlier if self._is_shared(name) and not merkle.part_named(name)}
@@ -386,7 +429,7 @@ class Shelf:
             yield from ([name] for name in singles if not self._is_vital(name))
 
     def _last_resorts(self) -> Iterator[list[bytes]]:
-        """The limit holds in any case. Of equals the newest goes first, as somebody else had it lately."""
+        """Any may be a last copy. Of equals the newest goes first, as somebody else had it lately."""
 
         def worth(name: bytes) -> tuple[bool, ...]:
             return name in self._fresh_loans, name in self._basic, self._is_vital(name), name in self._spares

@@ -164,7 +164,7 @@ class Store:
         return self._packs.read(digest)
 
     def has(self, digest: bytes) -> bool:
-        """Whether a pack lists `digest`, other than copies that `read` has found damaged. No I/O."""
+        """Whether a pack lists `digest`, other than copies whose last read has failed. No I/O."""
         return self._packs.has(digest)
 
     def packs(self, kind: str) -> list[tuple[int, int]]:
@@ -182,9 +182,20 @@ class Store:
         self._packs.delete(kind, below, kept)
 
     def menders(self) -> list[tuple[int, Callable[[], bool]]]:
-        """For each pack, newest first: its size, and a call that sets it aside if it is damaged."""
+        """For each pack, newest first: its size, and a call that mends it and tells if it was damaged."""
         self._require_writable()
         return [(size, disk_errors()(mend)) for size, mend in self._packs.menders()]
+
+    @disk_errors()
+    def check_again(self) -> int:
+        """Only the packs of which a read has failed. Returns how many were damaged."""
+        self._require_writable()
+        return self._packs.check_again()
+
+    @property
+    def surprises(self) -> tuple[int, int]:
+        """How often a blob has turned out to be lacking, and how often one could be read after all."""
+        return self._packs.losses, self._packs.returns
 
     def size(self) -> int:
         """Bytes on disk, with the log beside the store, earlier runs, and the room for mapped arrays."""

@@ -35,6 +35,7 @@ def follow(
     at_step: int | None = None,
     *,
     trusted: bool = False,
+    repairing: bool = False,
     open_source: Opener = Current,
 ) -> None:
     """Move the folder to the run whose file is `data`. The caller holds its locks.
@@ -47,7 +48,7 @@ def follow(
         raise UserError(f"{home.path} belongs to another run: choose another --home")
     folder, handed_on = _nearest_source(home, run.origin)
     for each in {home, folder}:
-        rescue_if_damaged(each.path / DATABASE)
+        rescue_if_damaged(each.path / DATABASE, despite_errors=repairing)
     with closing(open_source(folder, home)) as source:
         _check(run, run.origin, source)
         model = _checked_model(run, run.origin, source.first_model(run) if handed_on == run.start else None)

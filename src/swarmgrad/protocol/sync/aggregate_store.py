@@ -25,9 +25,10 @@ class _Deposit:
 
 
 class AggregateStore:
-    def __init__(self, ctx: Core, fetcher: Fetcher, *, rare: bool = False) -> None:
-        """`rare` is for steps that all others may have pruned."""
-        self._ctx, self._get = ctx, partial(fetcher.get, rare=rare)
+    def __init__(self, ctx: Core, fetcher: Fetcher, *, rare_sources: Sequence[PeerId] | None = None) -> None:
+        """`rare_sources` is for steps that all others may have pruned, and names whom to ask first."""
+        self._ctx, self._rare_sources = ctx, rare_sources
+        self._get = partial(fetcher.get, rare=rare_sources is not None)
         self._deposits: dict[tuple[int, tuple[bytes, ...]], _Deposit] = {}
 
     def saved(self, step: int, work: StepRecord) -> bool:
@@ -54,7 +55,9 @@ class AggregateStore:
             if step >= ctx.view.step:
                 ctx.blobs.hold(blob, ctx.view.height + 1)
             if len(deposit.blobs) == len(columns):
-                deposit.scope.run(SaveMissedStep("aggregate", step, list(deposit.blobs.values())), finish)
+                # In the order of the columns, so that this pack takes the place of a damaged one.
+                blobs = [deposit.blobs[digest] for digest in columns]
+                deposit.scope.run(SaveMissedStep("aggregate", step, blobs), finish)
 
         def fetch(stored: Sequence[Blob | None]) -> None:
             size = ctx.view.codec(len(work.digests)).size("slice")
@@ -63,12 +66,23 @@ class AggregateStore:
             if len(deposit.blobs) == len(columns):
                 return finish(None)
             behind = step <= ctx.view.step
-            for digest in [digest for digest in columns if digest not in deposit.blobs]:
-                sources, delay = (
-                    hint(columns[digest], digest) if hint and not ctx.blobs.held(digest) else ([], 0)
-                )
-                self._get(digest, sizes, deposit.scope, collect, sources, delay=delay, bulk=behind)
-            return None
+            lacking = [digest for digest in columns if digest not in deposit.blobs]
+
+            def ask(digests: list[bytes]) -> None:
+                for digest in digests:
+                    sources, delay = (
+                        hint(columns[digest], digest) if hint and not ctx.blobs.held(digest) else ([], 0)
+                    )
+                    self._get(digest, sizes, deposit.scope, collect, sources, delay=delay, bulk=behind)
+
+            def sampled(blob: Blob) -> None:
+                collect(blob)
+                ask(lacking[1:])
+
+            if self._rare_sources is None:
+                return ask(lacking)
+            # One slice shows whether anybody has the step.
+            return self._get(lacking[0], sizes, deposit.scope, sampled, self._rare_sources, bulk=behind)
 
         return fetch([]) if hint else deposit.scope.run(ReadBlobs(list(columns)), fetch)
 

@@ -1,44 +1,119 @@
-"""Fetching the aggregates that an archive passed over when it caught up by a checkpoint."""
+"""Fetching the aggregates that an archive lacks, since it caught up by a checkpoint or has found damage.
+
+Others prune their oldest steps first. So each pass finds, by halving, the oldest gap that my links can still
+fill, and works up from there. It passes over any step that none of them has, and leaves it to a later pass.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
 
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import FindGaps
 from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.net.search import Search
 from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.types.blocks import StepRecord
 
 PAGE_BLOCKS = 256
+SWEEPS, LOOK_SECONDS = 2, 0.1
+"""A step is passed over once my links have been asked for it so often."""
+
+
+class _Gap(NamedTuple):
+    step: int
+    page: range
+    """The heights among which its block is. A long run's records would not all fit in memory."""
 
 
 class Backfill:
-    """One step at a time and newest first. Others prune the oldest, so I wait at the first that none has."""
-
-    def __init__(self, ctx: Core, fetcher: Fetcher) -> None:
-        self._ctx, self._scope = ctx, ctx.forever.child()
-        self._aggregate_store = AggregateStore(ctx, fetcher, rare=True)
+    def __init__(self, ctx: Core, fetcher: Fetcher, search: Search) -> None:
+        self._ctx, self._fetcher, self._search, self._scope = ctx, fetcher, search, ctx.forever.child()
+        self._aggregate_store = AggregateStore(ctx, fetcher, rare_sources=search.peers)
         self._through = 0
         self._unsearched = 0
         """The highest block that I have yet to look at."""
-        self._gaps: list[tuple[int, StepRecord]] = []
+        self._gaps: set[_Gap] = set()
+        self._page: tuple[range, dict[int, StepRecord]] = range(0), {}
+        self._has_gained = False
+        """In this pass."""
 
     def begin(self, through: int) -> None:
         """Look at all steps up to this one. Every start loads a checkpoint, so a crash loses no gap."""
-        self._scope.close()
-        self._scope = self._ctx.forever.child()
-        self._through, self._unsearched = through, self._ctx.view.last_height
-        self._found([])
+        self._through, self._unsearched = max(self._through, through), self._ctx.view.last_height
+        self._gaps, self._page = set(), (range(0), {})
+        self._look()
 
     def look_again(self) -> None:
         """Older blocks have come."""
         self.begin(self._through)
 
-    def _found(self, gaps: list[tuple[int, StepRecord]]) -> None:
-        self._gaps = [(step, work) for step, work in gaps if step <= self._through]
-        self._go_on()
-
-    def _go_on(self) -> None:
+    def _drop_work(self) -> None:
         self._aggregate_store.forget(lambda *_: True)
-        if self._gaps:
-            self._aggregate_store.secure(*self._gaps.pop(), self._go_on)
-        elif last := self._unsearched:
-            self._unsearched = max(0, last - PAGE_BLOCKS)
-            self._scope.run(FindGaps(range(self._unsearched + 1, last + 1)), self._found)
+        self._scope.close()
+        self._scope = self._ctx.forever.child()
+
+    def _look(self, *, in_a_stretch: bool = False) -> None:
+        """Newest first, and only to the start of one stretch of gaps, since that is what is being pruned."""
+
+        def found(works: list[tuple[int, StepRecord]]) -> None:
+            gaps = [_Gap(step, page) for step, _ in works if step <= self._through]
+            self._gaps.update(gaps)
+            return self._begin_pass() if in_a_stretch and not gaps else self._look(in_a_stretch=bool(gaps))
+
+        self._drop_work()
+        if not (last := self._unsearched):
+            return self._begin_pass()
+        self._unsearched = max(0, last - PAGE_BLOCKS)
+        return self._scope.run(FindGaps(page := range(self._unsearched + 1, last + 1)), found)
+
+    def _begin_pass(self) -> None:
+        if not (gaps := sorted(self._gaps)):
+            return self._search.end()
+        self._has_gained = False
+        # By lot, so that no step which is gone hides the older ones from every pass.
+        return self._narrow(gaps, 0, len(gaps), self._ctx.random.randrange(len(gaps)))
+
+    def _narrow(self, gaps: list[_Gap], low: int, high: int, place: int) -> None:
+        def tried(filled: bool) -> None:
+            first, end = (low, place) if filled else (place + 1, high)
+            if first < end:
+                return self._narrow(gaps, first, end, (first + end) // 2)
+            return self._climb(deque(gap for gap in gaps[end:] if gap in self._gaps))
+
+        self._fetch(gaps[place], tried)
+
+    def _climb(self, gaps: deque[_Gap]) -> None:
+        if gaps:
+            return self._fetch(gaps.popleft(), lambda _: self._climb(gaps))
+        if self._has_gained or self._unsearched:
+            return self._look()
+        # The last request stands meanwhile, and goes to each new link.
+        self._search.widen()
+        return self._scope.after(self._search.seconds_to_wait, self._look)
+
+    def _fetch(self, gap: _Gap, then: Callable[[bool], None]) -> None:
+        """`then` learns whether it is filled. If a step comes after it was given up, a new pass begins."""
+        is_given_up = False
+
+        def filled() -> None:
+            self._gaps.discard(gap)
+            self._has_gained = True
+            self._scope.after(0, self._look if is_given_up else lambda: then(True))
+
+        def watch(work: StepRecord) -> None:
+            nonlocal is_given_up
+            if gap in self._gaps:
+                is_given_up = any(self._fetcher.sweeps(digest) >= SWEEPS for digest in work.digests)
+                then(False) if is_given_up else self._scope.after(LOOK_SECONDS, lambda: watch(work))
+
+        def secure(works: list[tuple[int, StepRecord]] | None = None) -> None:
+            if works is not None:
+                self._page = gap.page, dict(works)
+            if (work := self._page[1].get(gap.step)) is None:
+                return filled()
+            self._aggregate_store.secure(gap.step, work, filled)
+            return watch(work)
+
+        self._drop_work()
+        secure() if self._page[0] == gap.page else self._scope.run(FindGaps(gap.page), secure)

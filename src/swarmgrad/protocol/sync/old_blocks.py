@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import PrependCommits
+from swarmgrad.protocol.net.search import DIAL_SECONDS, Search
 from swarmgrad.protocol.rules import proofs
 from swarmgrad.protocol.sync.snapshots import certifiers
 from swarmgrad.protocol.types import bitmap
@@ -21,9 +22,10 @@ PAUSE_SECONDS, PATIENCE_SECONDS, REST_SECONDS = 0.25, 10.0, 20.0
 class OldBlocks:
     """Last first, so that a block which I have proves each page."""
 
-    def __init__(self, ctx: Core, gained: Callable[[], None]) -> None:
+    def __init__(self, ctx: Core, search: Search, gained: Callable[[], None]) -> None:
         """`gained` is called when a stretch of blocks has come, and no more do."""
         self._ctx, self._gained, self._scope = ctx, gained, ctx.forever.child()
+        self._search = search
         self._oldest: Commit | None = None
         """The oldest proved block. It is stored once its parent has told who could certify it."""
         self._kept = 0
@@ -43,6 +45,7 @@ class OldBlocks:
     def _store(self, commits: Sequence[Commit], oldest: Commit | None) -> None:
         def stored(edge: tuple[Commit, int] | None) -> None:
             if edge is None:
+                self._search.end()
                 return self._report()
             first, self._kept = edge
             if decode_block(first.block).height == self._kept + 1:
@@ -70,7 +73,9 @@ class OldBlocks:
     def _pass_on(self) -> None:
         self._sources, self._span = self._sources[:-1], MAX_COMMITS
         self._report()
-        self._wait(PAUSE_SECONDS if self._sources else REST_SECONDS, self._ask)
+        if self._sources:
+            return self._wait(PAUSE_SECONDS, self._ask)
+        return self._wait(DIAL_SECONDS if self._search.widen() else REST_SECONDS, self._ask)
 
     def takes(self, peer: PeerId, page: Commits) -> bool:
         """Whether I have asked for this page."""

@@ -37,6 +37,7 @@ class Replica:
         on_current: Callable[[], None],
         is_abreast: Callable[[], bool],
         steps_at_once: Callable[[], int | None],
+        backfill: Backfill,
     ) -> None:
         """`tail` holds the saved blocks since the first step of the last published checkpoint."""
         self._is_abreast, self._steps_at_once = is_abreast, steps_at_once
@@ -48,7 +49,7 @@ class Replica:
             aggregate_store,
             on_current,
         )
-        self.backfill = Backfill(ctx, fetcher)
+        self.backfill = backfill
         self._window = stripes.aggregates_at_once(ctx.view.run)
         """The aggregates that I fetch at once, and how far behind I may be to count as nearly current."""
         self.model: ModelState | None = None
@@ -181,6 +182,16 @@ class Replica:
         for block in tail:
             self.learn(block)
         self._load(view.checkpoint)
+
+    def look_again(self, *, returned: bool) -> None:
+        """My disk lacks something that it had, or something that it lacked has `returned`."""
+        if self.model and self._ctx.options.archive:
+            self.backfill.begin(self.model.step)
+        elif self._download and returned and not (self._busy or self._halted):
+            self._load((self._download.step, self._download.manifest))
+        if returned:
+            self._aggregate_store.forget(lambda step, _: step > self._held and step <= self._saved.step)
+            self.advance()
 
     def rebuild(self) -> bool:
         """Compute my model again from the checkpoint, unless I have done so for this step."""
