@@ -910,3 +910,11 @@ Tests of rounds that name no precision now run at 8 bits. The simulator's defaul
 ## A spread run with one archive
 
 In `test_local.py`, the test of machines that share nothing now makes one of its five peers an archive. It also demands that the other peer on that machine is none. Its earlier demands are unchanged. A second reader found it stricter than before.
+
+## Blame, estimates and retired folders
+
+| Test | Change |
+|---|---|
+| `test_odd_fields.py`, an odd commit or block | A variant of a block is now measured with the true certificate. When a step and its block had the same signers, the variant padded both, and the branch for blocks never checks the certificate. Variants of the certificate still go through `accept` |
+| `test_second_certificates.py`, `test_round_changes.py`, `trainers.py` | The forgers are no plain set any more. The demands are unchanged |
+| `test_restores.py`, three tests of retired folders | The original must now exit with an error, where it had to wait |

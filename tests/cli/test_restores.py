@@ -21,6 +21,11 @@ def waits(peer):
     return not peer.events("resumed")
 
 
+def refuses(peer):
+    """Whether it exits as a retired folder, without having taken part."""
+    return waits(peer) and peer.wait() == 2 and "was retired" in peer.output
+
+
 def restore_in_place(backup, home):
     """Like `rsync -a --delete`, it leaves alone the files that have not changed."""
     for path in [path for path in home.rglob("*") if path.is_file()]:
@@ -131,9 +136,22 @@ def test_a_retired_folder_of_the_only_voter_does_not_go_on(collective):
     organizer.leave()
     collective.succeed("retire", organizer.home)
     for _ in range(2):
-        organizer = collective.join("organizer")
-        assert waits(organizer)
-        kill(organizer)
+        assert refuses(collective.join("organizer"))
+
+
+def test_retired_originals_do_not_vouch_for_each_other_and_their_copies_go_on(collective):
+    collective.found(min_peers=2)
+    (invitation,) = collective.invite()
+    peers = collective.join("organizer"), collective.join("member", invitation).takes_part()
+    peers[1].advances()
+    kill(*peers)
+    for peer in peers:
+        collective.succeed("retire", peer.home)
+        shutil.copytree(peer.home, f"{peer.home} moved")
+        reboot(peer.home)
+    assert all(map(refuses, [collective.join("organizer"), collective.join("member")]))
+    for copy in [collective.join("organizer moved"), collective.join("member moved")]:
+        copy.advances()
 
 
 def test_a_successor_that_was_left_is_retired_with_its_folder(collective, cli):
@@ -145,7 +163,7 @@ def test_a_successor_that_was_left_is_retired_with_its_folder(collective, cli):
     cli("switch", home.run().origin.run_id.hex(), "--home", home.path)
     cli("retire", home.path)
     swap(home, successor, ())  # As when it follows its copy there.
-    assert waits(collective.join("organizer"))
+    assert refuses(collective.join("organizer"))
 
 
 def test_a_folder_is_retired_from_another_account_or_container_too(collective, cli, monkeypatch, tmp_path):
@@ -155,9 +173,7 @@ def test_a_folder_is_retired_from_another_account_or_container_too(collective, c
     monkeypatch.setattr("swarmgrad.node.marks.machines_place", lambda: tmp_path / "other memory")
     monkeypatch.setattr("swarmgrad.node.marks.spare_places", list)
     cli("retire", organizer.home)
-    organizer = collective.join("organizer")
-    assert waits(organizer)
-    kill(organizer)
+    assert refuses(collective.join("organizer"))
     (organizer := collective.join("organizer", "--moved")).advances()
     kill(organizer)
     assert not waits(collective.join("organizer"))

@@ -16,4 +16,6 @@ def run(arguments: Namespace) -> None:
     (home := Home(arguments.home)).run_blob()
     with exclusive(home):
         retire(home)
-    say("Retired. This folder no longer goes on without other voters or --moved, so you can copy it now.")
+    say(
+        "Retired. You can copy this folder now. The copy can go on, and this folder starts only with --moved."
+    )

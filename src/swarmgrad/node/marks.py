@@ -29,7 +29,7 @@ from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import DiskError, Invalid, UserError
 from swarmgrad.node.compute.history import WAL_RECORD, is_of_another_run, remember
 from swarmgrad.node.home import Home
-from swarmgrad.node.sectors import has_bad_sector, read_despite_errors
+from swarmgrad.node.sectors import has_bad_sector, read_despite_errors, read_whole
 from swarmgrad.node.storage.files import disk_errors, sync, sync_directory, write_durably
 from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
 from swarmgrad.node.storage.store import DATABASE, Store
@@ -41,7 +41,8 @@ from swarmgrad.protocol.types.run import Run
 INNER = f"{DATABASE}.mark"
 """It goes wherever the database goes."""
 RETIRED = f"{DATABASE}.retired"
-"""An empty file, since whoever retires a folder may not see its peer's outer mark, as with sudo."""
+"""It names the original, so that a copy can tell that it is one. Whoever retires a folder may not see its
+peer's outer mark, as with sudo."""
 _POSITION = struct.Struct("<4q")
 """The inner mark is smaller than a sector and of one size, so it is rewritten in place and needs no room."""
 ORPHAN_SECONDS = 3600
@@ -158,6 +159,15 @@ class Marks:
             except OSError:
                 continue
 
+    def refuse_if_retired(self) -> None:
+        """If retired originals vouched for each other, they would take saved steps again."""
+        with suppress(FileNotFoundError):
+            if read_whole(self._home.path / RETIRED) == self._original:
+                raise UserError(
+                    f"{self._home.path} was retired: go on with its copy, or if no copy has ever run, "
+                    "join here with --moved"
+                )
+
     def recall(self, store: Store, run: Run, verifier: Verifier) -> Memory:
         """What a starting peer knows, and how far it may trust that."""
         self._claim()
@@ -216,8 +226,8 @@ class Marks:
 
     @disk_errors()
     def retire(self, folder: Path) -> None:
-        """A copy is to go on elsewhere, so the ledger in `folder` is unproven, as after a reboot."""
-        write_durably(folder / RETIRED, b"")
+        """A copy is to go on elsewhere, and there the ledger in `folder` is unproven, as after a reboot."""
+        write_durably(folder / RETIRED, self._original)
         self.disown()
 
     def disown(self) -> None:
@@ -266,6 +276,11 @@ class Marks:
     def _folder(self) -> tuple[int, int]:
         status = self._home.path.stat()
         return status.st_dev, status.st_ino
+
+    @property
+    def _original(self) -> bytes:
+        """Two inodes, so that no copy has them by chance. A device's number may change at a reboot."""
+        return struct.pack("<2Q", self._folder[1], self._home.key_file.stat().st_ino)
 
     def _inner(self, vote: Vote) -> bytes:
         return _marked(self._name, _POSITION.pack(*vote))
