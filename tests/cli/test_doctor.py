@@ -1,6 +1,9 @@
 """`doctor` tells a sound machine from a faulty one, in a report that is safe to paste."""
 
 import re
+import socket
+import subprocess
+import sys
 
 import pytest
 
@@ -32,3 +35,21 @@ def test_a_kernel_that_errs_is_named(capsys, monkeypatch):
 
 def test_a_device_that_does_not_exist_gets_one_line(cli):
     assert "choose another" in cli("doctor", "--device", "abacus", fails=True)
+
+
+def test_a_python_under_which_peers_cannot_link_is_named(cli, monkeypatch):
+    monkeypatch.delattr(socket, "IPPROTO_TCP")
+    assert "cannot link" in cli("doctor", "--device", "cpu", fails=True)
+
+
+WITHOUT_OPTIONS = """
+import socket
+for name in [name for name in vars(socket) if name.startswith("TCP_") and name != "TCP_NODELAY"]:
+    delattr(socket, name)
+from swarmgrad.node.net.selftest import check_link
+check_link()
+"""
+
+
+def test_peers_link_without_the_socket_options_that_some_builds_of_python_lack():
+    assert subprocess.run([sys.executable, "-c", WITHOUT_OPTIONS]).returncode == 0

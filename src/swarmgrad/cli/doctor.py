@@ -10,6 +10,7 @@ from swarmgrad.arguments import between
 from swarmgrad.cli.options import add_home
 from swarmgrad.node.memory import keep_freed_memory
 from swarmgrad.node.net.gauge import ALLOW_BBR, may_use_bbr
+from swarmgrad.node.net.selftest import check_link
 from swarmgrad.node.setup.capacity import amount, disk_room, free_memory
 from swarmgrad.numeric.selftest import check_arithmetic
 from swarmgrad.tasks.extras import installed_version, require
@@ -32,6 +33,8 @@ def run(arguments: Namespace) -> None:
     _line("system", f"{' '.join(system)}, Python {platform.python_version()}, {psutil.cpu_count()} cores")
     _line("free", f"{amount(free_memory())} of memory, {amount(disk_room(arguments.home.path))} of disk")
     _line("network", "BBR is allowed" if may_use_bbr() else f"BBR is not allowed. To allow it: {ALLOW_BBR}")
+    check_link()
+    _line("links", "two peers on this machine can reach each other")
     check_arithmetic()
     _line("steps", "clipping and the optimizer give their pinned hashes")
     if not arguments.device and not find_spec("torch"):

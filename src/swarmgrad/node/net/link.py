@@ -47,6 +47,8 @@ _SLOW_WRITE_S = 0.1
 _KEEPALIVE_TICKS = 5
 _UNWANTED_TICKS = 5
 _DEAD_TICKS = 14
+_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
+"""Some builds of Python for Linux lack the name."""
 _FLOW_S = 0.25
 """A blob that has been coming for so long tells the speed of its line."""
 _FALSE_ENDS = 2
@@ -240,7 +242,7 @@ class Link(asyncio.BufferedProtocol):
         self._piece_bytes = size
         if self._stream and (tcp := self._stream.get_extra_info("socket")):
             with suppress(OSError):
-                tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, size)
+                tcp.setsockopt(socket.IPPROTO_TCP, _NOTSENT_LOWAT, size)
 
     def _send_greeting(self) -> None:
         output, self.greeting.output = self.greeting.output, b""
