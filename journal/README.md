@@ -78,6 +78,7 @@ Receivers order each part from whoever can deliver it first. Members behind NAT 
 |---|---|---|
 | [Offers](offers.md) | How do inputs and slices travel among crews? | in part |
 | [Waits on home links](home-waits.md) | What do members behind NAT wait for in a step, and which waits could be removed? | yes |
+| [Bounded estimates](bounded-estimates.md) | How are timeouts measured, so that no liar and no single sample can raise them? | yes |
 | [Waits of an exchange](exchange-waits.md) | Why did members on slow links ask for parts too early, and what ended that? | yes |
 | [Collectors without hubs](hubs.md) | How do votes travel among thousands of members, when most relays may be hostile? | yes |
 | [Behind NAT](behind-nat.md) | What power do members with open ports have, and what limits it? | in part |

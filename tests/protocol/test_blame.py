@@ -68,7 +68,7 @@ def test_a_forger_costs_few_checks_however_often_it_forges_and_its_true_signatur
     assert tally.add(2, identities[2].bls_sign(MESSAGE))
 
 
-@pytest.mark.parametrize("is_real", [True], ids=["BLS"])
+@pytest.mark.parametrize("is_real", [True, False], ids=["BLS", "the simulator's stand-in"])
 def test_a_verifier_refuses_signatures_that_are_no_finite_points(is_real):
     identity = Identity(bytes(32)) if is_real else fakes.FakeIdentity(bytes(32))
     verifier, true = Verifier() if is_real else fakes.FakeVerifier(), identity.bls_sign(MESSAGE)

@@ -25,7 +25,6 @@ WHOLE_SWARM = {
     "'votes'",
     "'failed'",
     "PACE",
-    "delivery.kind",
 }
 """The times of my own work, and of phases that go on without any one peer."""
 MEDIANS = {"pace.py", "line_speed.py", "status_poll.py", "sync.py", "timing.py"}

@@ -27,6 +27,11 @@ def _number(data: bytes) -> int:
     return int.from_bytes(blake2b(data, digest_size=16).digest()) % _MODULUS
 
 
+def _is_point(signature: bytes) -> bool:
+    """Like BLS, it has one encoding for each signature, and refuses the sum of those that cancel."""
+    return len(signature) == 48 and 0 < int.from_bytes(signature) < _MODULUS
+
+
 @lru_cache(maxsize=16)
 def _shared(data: bytes) -> bytes:
     """One copy of what many peers save. A block grows with the swarm, so a copy each would be quadratic."""
@@ -60,12 +65,14 @@ class FakeVerifier(Verifier):
     def bls_verify_all(self, words: Iterable[Word]) -> bool:
         error = 0
         for bls_keys, message, signature in words:
-            if not 0 < len(bls_keys) == len(set(bls_keys)):
+            if not (0 < len(bls_keys) == len(set(bls_keys)) and _is_point(signature)):
                 return False
             error += sum(map(_number, bls_keys)) * _number(message) - int.from_bytes(signature)
         return error % _MODULUS == 0
 
     def bls_combine(self, signatures: Sequence[bytes]) -> bytes | None:
+        if not (signatures and all(map(_is_point, signatures))):
+            return None
         return (sum(map(int.from_bytes, signatures)) % _MODULUS).to_bytes(48)
 
 

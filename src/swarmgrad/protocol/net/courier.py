@@ -123,7 +123,8 @@ class Courier:
             # It may wait for any time behind the steps' blobs, and whoever wants it will ask again.
             return
         guess = ctx.step_seconds / 2 if send.blob else 0.5
-        patience = JITTER_SECONDS + 2 * ctx.pace.typical(delivery.kind, guess)
+        usual = ctx.pace.bound(f"{delivery.kind} received", ctx.pace.typical(delivery.kind, guess), guess)
+        patience = JITTER_SECONDS + 2 * usual
         ctx.forever.allow(
             patience, lambda: ctx.untimed_seconds if send.blob else 0, lambda: self._give_up_on(relay, name)
         )
@@ -188,7 +189,9 @@ class Courier:
         ctx.detector.answered(relay, "relay", late=False)
         self._proven = self._proven.difference(earlier) | {relay}
         if delivery.parcel.urgent:
-            ctx.pace.record(delivery.kind, seconds)
+            # Either the relay or the receiver may have been the slow one.
+            ctx.pace.record(delivery.kind, seconds, relay)
+            ctx.pace.record(f"{delivery.kind} received", seconds, peer)
         if delivery.parcel.urgent and delivery.send.blob:
             slowness = (JITTER_SECONDS + seconds) / (JITTER_SECONDS + ctx.pace.typical(delivery.kind, 0))
             self._speeds.record(relay, slowness)

@@ -11,7 +11,8 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.core_jobs import SaveBase
 from swarmgrad.protocol.lifecycle import Turn
-from swarmgrad.protocol.net.fetch import SLOW_SECONDS_PER_BYTE, Fetcher
+from swarmgrad.protocol.net.fetch import Fetcher
+from swarmgrad.protocol.pace import SLOW_SECONDS_PER_BYTE
 from swarmgrad.protocol.quorums import quorum
 from swarmgrad.protocol.rules import ledger, proofs, snapshots
 from swarmgrad.protocol.rules.view import View
