@@ -3,7 +3,7 @@
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
-from swarmgrad.protocol.rules import ledger, steps
+from swarmgrad.protocol.rules import invariants, ledger, steps
 from swarmgrad.protocol.rules.revisions import KNOWN
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import decode_block
@@ -154,6 +154,7 @@ class Bench:
         votes = self.sum(view.voters & set(view.voters if voters is None else voters), message)
         self.commits.append(Commit(data, Certificate(round, votes.signers, votes.signature)))
         self.view = ledger.accept(view, self.commits[-1])
+        invariants.require_sound(self.state)
         self.events += self.view.events
         return decode_block(data)
 

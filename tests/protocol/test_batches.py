@@ -98,3 +98,21 @@ def test_crews_take_turns_if_a_step_has_too_few_batches_for_all():
     for _ in range(6):
         bench.calm_step()
     assert bench.state.workers.credit == dict.fromkeys(range(12), 4)
+
+
+@pytest.mark.parametrize("back", [25, 55, 80, 88])
+def test_a_run_by_steps_learns_the_batches_whose_data_is_back_before_its_end(back):
+    swarm = Troubled(4, steps=100, workload=Workload(4, 4))
+    swarm.missing = range(8, 16)
+    swarm.run(steps=back, seconds=5000).missing = ()
+    swarm.run(steps=100, seconds=5000)
+    assert swarm.training.ending == "finished" and not swarm.training.queue.postponed
+
+
+def test_missing_batches_are_dealt_again_when_a_source_returns_and_for_nobody_else():
+    swarm = Troubled(4, workload=Workload(4, 4))
+    swarm.missing = range(8, 16)
+    swarm.run(steps=30, seconds=5000).missing = ()
+    for member, postponed in (3, 8), (0, 0):
+        swarm.commit(swarm.announcement(member, batch_ms=1000))
+        assert len(swarm.run(steps=4, seconds=100).training.queue.postponed) == postponed

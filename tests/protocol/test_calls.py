@@ -3,6 +3,8 @@
 from fractions import Fraction
 from math import comb
 
+import pytest
+
 from swarmgrad.protocol.rules import odds
 from swarmgrad.protocol.types.entries import Result
 
@@ -168,3 +170,27 @@ def test_a_slow_member_trains_if_there_is_no_crew_without_it():
 
 def test_such_a_member_cannot_set_a_deadline_of_years():
     assert two_trainers_among_seven(1 << 32).current.pace_ms == 2000
+
+
+@pytest.mark.parametrize("leaves_first", [True, False])
+def test_a_member_that_stops_politely_during_its_job_gets_one_miss(leaves_first):
+    bench = Bench(60).begin()
+    work = bench.current.works[0]
+    leaver, *mates = work.crew
+    bench.commit(*bench.certify_all(but=[work]), bench.tally(work.name, mates))
+    if not leaves_first:
+        bench.commit(bench.tally(work.name, [leaver], Result("missing", b"")))
+        bench.close()
+    bench.commit(bench.announcement(leaver, attendance="away"))
+    if leaves_first:
+        bench.close()
+    assert bench.state.workers.scores == {leaver: 1}
+
+
+def test_an_outage_of_the_data_spends_no_odds():
+    bench = Bench(60).begin()
+    rings, crews = bench.state.rings, bench.view.crews
+    for _ in range(8):
+        bench.commit(*(bench.tally(w.name, w.crew, Result("missing", b"\1")) for w in bench.current.works))
+    bench.calm_step()
+    assert (bench.state.rings, bench.view.crews) == (rings, crews)

@@ -1,5 +1,7 @@
 """Wrong shares convict, being late only benches, and honest code is never banned."""
 
+from collections import Counter
+
 import pytest
 from msgspec.structs import replace
 
@@ -190,3 +192,43 @@ def test_one_of_two_never_trains_unchecked_because_the_other_was_late():
     assert bench.view.crews == ()
     bench.commit(bench.announcement(1, attendance="gone"))
     assert bench.view.crews == ((0,),)
+
+
+@pytest.mark.parametrize(
+    "first", [None, Result("missing", b""), Result("failed", b"\1"), Result("root", bytes(32))]
+)
+def test_a_true_share_that_comes_after_the_plan_takes_no_miss_back(first):
+    bench = Bench(20).begin()
+    work = bench.current.works[0]
+    *mates, late = work.crew
+    bench.commit(*bench.certify_all(but=[work]), bench.tally(work.name, mates))
+    bench.commit(*([bench.tally(work.name, [late], first)] if first else []))
+    bench.close()
+    bench.commit(bench.tally(work.name, [late]))
+    assert bench.current.works[0].certified and bench.state.workers.scores == {late: 1}
+
+
+@pytest.mark.parametrize("members", [4, 8, 20])
+def test_a_member_that_breaks_its_crew_in_every_step_keeps_no_batch_out(members):
+    bench, waited = Bench(members, hostile_percent=0).begin(), Counter()
+    breaker = bench.current.works[0].crew[0]
+    for _ in range(12):
+        (work,) = (work for work in bench.current.works if breaker in work.crew)
+        waited.update(work.job.batches)
+        bench.commit(*bench.certify_all(but=[work]), bench.tally(work.name, work.crew[1:]))
+        bench.close()
+        bench.commit(bench.announcement(breaker, batch_ms=1000), bench.step())
+    assert max(waited.values()) <= 3
+
+
+def test_the_key_of_a_member_that_has_left_certifies_nothing_in_later_tries():
+    bench = Bench(60).begin()
+    crew = bench.current.crews[0]
+    assert bench.current.ring.is_enough(crew, 2)
+    ring = bench.state.rings.ring
+    bench.commit(*(bench.announcement(member, attendance="gone") for member in crew[:2]))
+    bench.calm_step()
+    bench.commit(*bench.certify_all())
+    assert bench.state.rings.ring == ring
+    with pytest.raises(Invalid, match="without enough signers"):
+        bench.commit(bench.step(signers=crew))

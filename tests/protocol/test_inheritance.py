@@ -17,8 +17,10 @@ from swarmgrad.protocol.types.amendments import Change, Data, Edition, with_edit
 from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.run import Dataset, Origin, Place, Remainder, Workload, decode_run
 
+from .attacks import Lie
 from .bench import Bench
 from .swarm import Swarm
+from .test_batches import Troubled
 from .test_seats import news, tick
 
 
@@ -245,3 +247,29 @@ def test_the_rest_of_an_old_epoch_comes_first_and_new_data_ends_it():
             run, Edition(number, 5 + number, encode(Change(data=Data(0, (), each, 0, 0, 0, 1.0))))
         )
     assert sorted(order.batch_at(run, at) for at in range(37, 74)) == list(range(37))
+
+
+@pytest.mark.parametrize("steps", [12, 100])
+def test_a_successor_learns_the_batches_that_its_source_left_out(steps):
+    source = Troubled(4, workload=Workload(4, 4, total_batches=400))
+    source.failing = [1, 6]
+    source.run(steps=steps + 20, seconds=5000)
+    assert source.training.queue.left_out == 2
+    heir = successor(source).run(steps=200, seconds=5000)
+    assert (heir.training.queue.counted, heir.training.queue.left_out) == (400, 0)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_inherited_record_makes_a_rule_fail_under_attack(seed):
+    draw = random.Random(seed)
+    convictions = {member: draw.choice([1, 2, 3, 4, 1000]) for member in range(8)}
+    place = Place(draw.randrange(50), tuple(draw.sample(range(60), 5)))
+    heir = successor(Bench(8), convictions=convictions, place=place, former=tuple(range(7, 7 + seed % 2)))
+    heir.hostile, heir.attack = {liar := draw.randrange(1, 7)}, Lie()
+    assert heir.run(steps=6, seconds=600).training.step == 6
+    assert heir.state.workers.notices[liar].convictions == convictions[liar] + 1
+
+
+def test_a_first_state_on_which_the_rules_would_fail_is_refused():
+    with pytest.raises(Invalid, match="each block has a voter"):
+        successor(Bench(3), banned=(0, 1, 2))

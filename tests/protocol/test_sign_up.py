@@ -232,3 +232,15 @@ def test_any_number_of_watchers_get_two_rations_from_a_member(monkeypatch):
     swarm.advance(10)
     sent = sum(send.blob.size for host, send, _ in given if host.number == 0 and send.to[0] < 0)
     assert 0 < sent <= 10 * (serving.WATCHERS_RATIONS + 1) * view.codec(1).size("slice")
+
+
+def test_a_withdrawal_neither_renews_an_open_runs_day_nor_cuts_it_short():
+    swarm = running(3, admission="open", sign_ups_per_day=3)
+    for number in range(1, 6):
+        swarm.join(Profile(1), invited=False)
+        swarm.wait(30)
+        swarm.feed(swarm.hosts[0], fx.Issued(number, void_below=number + 1))
+        swarm.wait(30)
+        assert len(members(swarm)) == 3 + min(number, 3) and not roll.expected(
+            swarm.view.rules, swarm.view.state
+        )

@@ -50,6 +50,8 @@ def prove():
         old = ledger.genesis(replace(swarm.run, founders=tuple(MEMBERS[:roll])), swarm.run_id, view.verifier)
         state, commits, parent = view.state.draft(), [], bytes(32)
         state.height, state.roll.members = 100, members
+        for record in state.roll.profiles, state.roll.announced, state.roll.heard, state.roll.voted:
+            record += record[:1] * (len(members) - len(record))
         for height, group in enumerate(signers, first):
             commits.append(commit(group, height=height, parent=parent, seal=ledger.seal_of(state), **how))
             parent = digest(commits[-1].block)

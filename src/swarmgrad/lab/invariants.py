@@ -1,26 +1,20 @@
-"""What the ledger's rules rely on in every state. The simulator's checker asserts it after each block."""
+"""What the ledger's rules keep true, beside what they rely on. The simulator asserts both."""
 
-from collections.abc import Iterator
-
+from swarmgrad.protocol.rules import invariants
+from swarmgrad.protocol.rules.invariants import Claims
 from swarmgrad.protocol.rules.state import State, Training
 from swarmgrad.protocol.rules.view import View
-
-Claims = Iterator[tuple[str, bool]]
 
 
 def broken(before: View, after: View) -> list[str]:
     new = after.state
     claims = *_of_members(new), *_of_try(new), *_of_queue(new.training), *_of_block(before.state, new)
-    return [claim for claim, holds in claims if not holds]
+    return [claim for claim, holds in (*invariants.claims(new), *claims) if not holds]
 
 
 def _of_members(state: State) -> Claims:
     roll, count = state.roll, len(state.roll.members)
     yield "each key is one member", len({member.key for member in roll.members}) == count
-    records = roll.profiles, roll.announced, roll.heard, roll.voted
-    yield "each member has one record", all(len(record) == count for record in records)
-    named = {*roll.former, *roll.banned, *roll.census.members, *state.seats.voters, *state.next_seats.voters}
-    yield "only members have a standing", max(named) < count
     yield "nobody was heard in the future", max(roll.heard) <= state.clock
     yield "no count of invitations is negative", state.admission.unused >= 0
     yield "the odds are not overspent", state.rings.odds_left >= 0

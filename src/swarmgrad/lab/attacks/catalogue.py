@@ -59,6 +59,7 @@ SINGLE: dict[str, type[Attack]] = {
 APART: dict[str, type[Attack]] = {
     "stonewall": exchange.Stonewall,
     "stretch": exchange.Stretch,
+    "straggle": crews.Straggle,
 }
 """These need many steps in a row or a swarm of their own, so `mixed` and `unpunishable` do not deal them."""
 HEIRS = {

@@ -13,8 +13,9 @@ from swarmgrad.protocol.consensus.height import Wants
 from swarmgrad.protocol.core_jobs import Job
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules.state import Work
-from swarmgrad.protocol.training.jobs import ComputeUpdate, TaskFailed
-from swarmgrad.protocol.types.entries import MAX_BATCH_MS, Entry, Tally
+from swarmgrad.protocol.rules.tallies import has_signed
+from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate, TaskFailed
+from swarmgrad.protocol.types.entries import MAX_BATCH_MS, Entry, Result, Tally
 from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.training_messages import Proof, SliceShare, UpdateShare
@@ -66,6 +67,30 @@ class Shirk(Idle):
 
     def signs_update(self, work: Work) -> bool:
         return work.job.step % self.one_in > 0 or not self.is_my_turn(work.crew)
+
+
+class Straggle(Withholder):
+    """Breaks its crew, and signs the true root once the plan is fixed, to get its miss back."""
+
+    def start(self) -> None:
+        self._computed = b"", b""
+
+    def result(self, job: Job[Any], result: Any) -> Any:
+        if isinstance(job, ComputeUpdate) and isinstance(result, Computed):
+            self._computed = job.name, result.root
+        return result
+
+    def signs_update(self, work: Work) -> bool:
+        return not self.is_my_turn(work.crew)
+
+    def wants(self, wants: Wants) -> Wants:
+        kept, (name, root), work = super().wants(wants), self._computed, self.work
+        if not (
+            self.attempt and work and work.name == name and self.ctx.me in work.missed - has_signed(work)
+        ):
+            return kept
+        late = self.sign_result(self.attempt.number, name, Result("root", root))
+        return kept._replace(entries=[late, *kept.entries])
 
 
 class SpoilCalls(Withholder):

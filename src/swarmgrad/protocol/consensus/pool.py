@@ -128,6 +128,13 @@ class Pool:
             raise
         except Invalid:
             return False
+        except Exception as error:
+            # The rule may have done half its work. The block must be made all the same.
+            self._ctx.mishandled(error)
+            self._draft = self._view.draft()
+            for earlier in self._entries.values():
+                ledger.enter(self._draft, earlier)
+            return False
         self._entries[encode(entry)] = entry
         if isinstance(entry, Announcement) and entry.member not in self._view.state.workers.ready:
             is_ready = entry.member in self._draft.state.workers.ready

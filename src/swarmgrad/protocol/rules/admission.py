@@ -105,6 +105,8 @@ def _sign_up(draft: Draft, delegation: Delegation) -> None:
     require(left > 0, DAY_IS_FULL)
     left = min(left, _uses_left(draft.rules, draft.state, delegation))
     sign_ups[delegation.key] = SignUps(used + 1, left - 1, day_ends)
+    if dormant := draft.state.admission.dormant:
+        draft.state.admission.dormant = dormant - {delegation.key}
 
 
 def _count_issued(state: State, issued: int) -> None:
@@ -131,7 +133,12 @@ def enter_news(draft: Draft, entry: Invitations) -> None:
     _count_issued(state, news.issued)
     admission.withdrawn |= withdrawn | revoked
     admission.unused = max(0, admission.unused - len(withdrawn))
-    _end_days(state, [key for key in admission.sign_ups if voids or key in revoked])
+    ended = [key for key in admission.sign_ups if voids or key in revoked]
+    if state.revision < 2:
+        _end_days(state, ended)
+    elif ended:
+        # A key that still admits, as an open run's does, must not get a second day's worth.
+        admission.dormant = frozenset(ended).union(admission.dormant or ())
 
 
 def _end_days(state: State, keys: list[bytes]) -> None:

@@ -1,6 +1,6 @@
 """How a member changes its profile: to offer to train, to rest, to leave, or to come back."""
 
-from swarmgrad.protocol.rules import clock, workers
+from swarmgrad.protocol.rules import clock, queue, workers
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.events import Change
 from swarmgrad.protocol.rules.state import State
@@ -35,7 +35,9 @@ def enter(draft: Draft, entry: Announcement) -> None:
         state.workers.ready[member] = profile.batch_ms
     if was_needed and not _fills_a_shuffled_place(state, member):
         # Members that come and go at will could otherwise force calls, each of which spends odds.
-        workers.add_to_scores(state, [member], 1)
+        workers.give_miss(state, member)
+    if member in draft.rules.sources and profile.attendance == "here":
+        queue.hasten(state)
 
 
 def _fills_a_shuffled_place(state: State, member: PeerId) -> bool:

@@ -18,6 +18,8 @@ def advance(draft: Draft) -> None:
     if is_over and not training.ending:
         has_stepped = attempt is not None and attempt.phase == "stepped"
         amending.between_tries(draft, is_last_step=_is_finished(draft), has_stepped=has_stepped)
+        if has_stepped:
+            queue.hasten_near_the_end(draft.run, state)
         if _is_finished(draft):
             training.ending = "finished"
         elif queue.is_hopeless(draft):

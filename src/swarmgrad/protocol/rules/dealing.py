@@ -1,5 +1,8 @@
 """How a try opens: the crews are cut from the ring, and each gets a job."""
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from swarmgrad.numeric.pieces import Shape
 from swarmgrad.protocol.rules import calls, queue, steps
 from swarmgrad.protocol.rules.draft import Draft
@@ -34,13 +37,20 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
         return None
     return Try(
         number=training.tries + 1,
-        ring=ring,
+        ring=_with_gaps(draft.state, ring),
         least=least,
         pace_ms=min(max(working.values()), ring.longest_ms),
         crews=tuple(crews),
         columns=min(len(crews), Shape.of(draft.run.calibration.floats, 1).pieces),
         works=works + trials,
+        misses=UNSET if draft.state.revision < 2 else {},
     )
+
+
+def _with_gaps(state: State, ring: Ring) -> Ring:
+    """The keys of members who are off the roll may be in anybody's hands, so they must certify nothing."""
+    gone = frozenset(ring.places.keys() & {*state.roll.former, *state.roll.banned})
+    return replace(ring, gone=gone) if gone and state.revision >= 2 else ring
 
 
 def _usual_slack(draft: Draft, ring: Ring) -> int:
@@ -76,11 +86,12 @@ def _disputes(state: State) -> list[Work]:
 
 
 def _new_works(draft: Draft, crews: list[Crew]) -> list[Work]:
-    """The batches are dealt as evenly as possible. If there are few, the crews take turns at them."""
+    """The batches are dealt as evenly as possible. Crews take turns at the oldest, so none holds it up."""
     training, workload = draft.state.training, draft.rules.workload
     batches = queue.take(draft, min(workload.step_batches, len(crews) * workload.job_batches))
     lag, works = training.step * workload.step_batches - steps.progress(draft.run, training), []
-    turn = training.step % len(crews) if 0 < len(batches) < len(crews) else 0
+    takes_turns = draft.state.revision >= 2 or len(batches) < len(crews)
+    turn = training.step % len(crews) if batches and takes_turns else 0
     for first, crew in enumerate((crews[turn:] + crews[:turn])[: len(batches)]):
         job = UpdateJob(
             training.step, draft.state.amendments.enacted, tuple(batches[first :: len(crews)]), lag

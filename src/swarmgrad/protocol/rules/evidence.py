@@ -7,6 +7,7 @@ code banned.
 
 from collections.abc import Iterable
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from swarmgrad.protocol.rules import workers
@@ -50,7 +51,9 @@ def convict(
         else:
             earlier = notices[member].convictions if member in notices else 0
             tries = state.training.tries
-            notices[member] = Notice(tries + 1, tries + NOTICE_TRIES[earlier], earlier + 1)
+            # A successor ends even the last notice, and keeps the count.
+            length = NOTICE_TRIES[min(earlier, len(NOTICE_TRIES) - 1)]
+            notices[member] = Notice(tries + 1, tries + length, earlier + 1)
         draft.events.append(Conviction(member, try_number, job, signed, certified, banned))
 
 
@@ -65,6 +68,12 @@ def behind_ban(state: State, member: PeerId, block: Block) -> Tally | None:
     return next((tally for tally in tallies if workers.is_on_notice(state, member, tally.try_number)), None)
 
 
+def _signed_in_time(attempt: Try, members: frozenset[PeerId], root: bytes) -> frozenset[PeerId]:
+    """A share that came after its miss takes nothing back, or a member could veto its job for free."""
+    misses = attempt.misses
+    return members if misses is UNSET else frozenset(each for each in members if misses.get(each) == root)
+
+
 def settle(draft: Draft, attempt: Try, job: bytes, root: bytes) -> None:
     """Record a certified root. Convict whoever signed another, and forgive those who were right."""
     attempt.roots.setdefault(job, root)
@@ -75,6 +84,6 @@ def settle(draft: Draft, attempt: Try, job: bytes, root: bytes) -> None:
                     continue
                 if claim.result.value != root:
                     convict(draft, claim.signers, each.number, job, claim.result.value, root)
-                elif cleared := work.missed & claim.signers:
+                elif cleared := _signed_in_time(each, work.missed & claim.signers, root):
                     workers.add_to_scores(draft.state, cleared, -1)
                     each.works[at] = replace(work, missed=work.missed - cleared)

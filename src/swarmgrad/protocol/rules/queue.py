@@ -9,8 +9,8 @@ from collections.abc import Collection, Sequence
 from swarmgrad.protocol.rules.clock import HOUR_SECONDS
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.events import LeftOut
-from swarmgrad.protocol.rules.state import Queue, Training
-from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.rules.state import Queue, State, Training
+from swarmgrad.protocol.types.run import Rules, Run
 
 FAILURES_TO_GIVE_UP = 4
 FAILURES_TO_REPEAT = 2
@@ -90,6 +90,20 @@ def count(training: Training, batches: Collection[int]) -> None:
         queue.failures = {batch: times for batch, times in queue.failures.items() if batch not in queue.spell}
     queue.spell, queue.spell_seconds = set(), 0
     _settle(training, batches)
+
+
+def hasten(state: State) -> None:
+    """Missing batches are dealt again at once, since their data may be back."""
+    queue = state.training.queue
+    if state.revision >= 2 and any(batch not in queue.failures for batch in queue.postponed):
+        queue.retry_step = min(queue.retry_step, state.training.step)
+
+
+def hasten_near_the_end(run: Run, state: State) -> None:
+    """Call this after each step. A run by steps retries whenever its remaining steps have halved."""
+    remaining = run.steps - state.training.step
+    if not run.rules.workload.total_batches and remaining > 0 and remaining.bit_count() == 1:
+        hasten(state)
 
 
 def give_back(training: Training, batches: Sequence[int]) -> None:

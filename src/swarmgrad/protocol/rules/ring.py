@@ -8,7 +8,7 @@ from collections.abc import Collection, Container
 from functools import cached_property
 from operator import sub
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from swarmgrad.protocol.rules import odds
 from swarmgrad.protocol.types.run import PeerId
@@ -35,10 +35,13 @@ class Ring(Struct, frozen=True, dict=True):
     """Its allowance covers two to this power of orders, among which attackers may have chosen."""
     crew_size: int = 0
     """Its crews have at least so many members, even if fewer would be enough."""
+    gone: frozenset[PeerId] | UnsetType = UNSET
+    """In a try's copy, the members who were off the roll when it opened."""
 
     @cached_property
     def places(self) -> dict[PeerId, int]:
-        return {member: place for place, member in enumerate(self.members)}
+        gone = self.gone or ()
+        return {member: place for place, member in enumerate(self.members) if member not in gone}
 
     @cached_property
     def need(self) -> odds.Need:

@@ -52,7 +52,8 @@ def room(rules: Rules, state: State) -> int:
 def expected(rules: Rules, state: State) -> int:
     """How many more members may come, by invitations, by today's sign-ups, or by the run file's plan."""
     admission = state.admission
-    invited = admission.unused + sum(key.left_today for key in admission.sign_ups.values())
+    days = (day for key, day in admission.sign_ups.items() if key not in (admission.dormant or ()))
+    invited = admission.unused + sum(day.left_today for day in days)
     return max(min(invited, room(rules, state)), admission.planned - len(state.roll.members))
 
 

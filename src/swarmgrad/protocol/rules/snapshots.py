@@ -4,7 +4,7 @@ from msgspec import Struct, msgpack
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.protocol.quorums import tolerated
-from swarmgrad.protocol.rules import ledger, roll
+from swarmgrad.protocol.rules import invariants, ledger, roll
 from swarmgrad.protocol.rules.proofs import check_base, digest_of
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.rules.view import View
@@ -46,6 +46,7 @@ def view_at(view: View, block: bytes, data: bytes) -> View:
     require(seal.state == digest(data), "its block names another state")
     state = parse(_STATE, data)
     require((state.height, ledger.seal_of(state)) == (decoded.height, seal), "its block names another state")
+    invariants.require_sound(state)
     run = amended(view.run, state.amendments.editions)
     return View(run, view.domain, view.verifier, state, digest(block))
 

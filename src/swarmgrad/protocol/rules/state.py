@@ -3,7 +3,7 @@
 import copy
 from typing import Literal, NamedTuple, Self
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from swarmgrad.protocol.rules import odds
 from swarmgrad.protocol.rules.ring import Crew, Ring
@@ -87,6 +87,8 @@ class Admission(Part, kw_only=True):
     earlier: int = 0
     """How many invitations were used in the runs that this one continues."""
     sign_ups: dict[bytes, SignUps] = {}
+    dormant: frozenset[bytes] | UnsetType = UNSET
+    """The sign-up keys through which nobody is expected, although their day goes on."""
 
 
 class Seats(Struct, frozen=True):
@@ -154,7 +156,7 @@ class Work(Struct, frozen=True):
     """The results that the crew's members have signed."""
     certified: Result | None = None
     missed: frozenset[PeerId] = frozenset()
-    """The members that got a miss for this job, and would get it back if they proved right."""
+    """The members that got a miss for this job, and have not got it back."""
 
 
 class Try(Part, kw_only=True):
@@ -175,6 +177,11 @@ class Try(Part, kw_only=True):
     roots: dict[bytes, bytes] = {}
     """The certified root of each update and slice, by the name of its job."""
     closing: Closing | None = None
+    misses: dict[PeerId, bytes] | UnsetType = UNSET
+    """Who has got a miss in this try, with the root whose certificate would take it back, if there is one.
+
+    A try that opened at revision 1 has no such record.
+    """
 
 
 class Queue(Part, kw_only=True):

@@ -82,7 +82,10 @@ def _give_misses(state: State, attempt: Try) -> None:
     for at, work in enumerate(attempt.works):
         if work.certified is None:
             missed = frozenset(work.crew) - _excused(work)
-            workers.add_to_scores(state, missed, 1)
+            roots = [claim for claim in work.claims if claim.result.kind == "root"]
+            signed = {member: claim.result.value for claim in roots for member in claim.signers}
+            for member in missed:
+                workers.give_miss(state, member, signed.get(member, b""))
             workers.stand_down(state, missed - tallies.has_signed(work))
             attempt.works[at] = replace(work, missed=missed)
     workers.forgive_if_common(state, set[PeerId]().union(*attempt.crews), attempt.ring.hostile)

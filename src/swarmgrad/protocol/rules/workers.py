@@ -5,6 +5,8 @@ Being late is never taken for lying. It only adds to a score, by which the least
 
 from collections.abc import Iterable
 
+from msgspec import UNSET
+
 from swarmgrad.protocol.rules import roll
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.run import PeerId, Rules
@@ -69,6 +71,17 @@ def add_to_scores(state: State, members: Iterable[PeerId], change: int) -> None:
     for member in members:
         if (score := scores.pop(member, 0) + change) > 0:
             scores[member] = score
+
+
+def give_miss(state: State, member: PeerId, root: bytes = b"") -> None:
+    """A try costs a member one miss at most. Only a `root` that it has signed by now can take that back."""
+    attempt = state.training.current
+    misses = attempt.misses if attempt and attempt.misses is not UNSET else {}
+    if member in misses:
+        misses[member] = b""
+    else:
+        misses[member] = root
+        add_to_scores(state, [member], 1)
 
 
 def forgive_if_common(state: State, trainers: set[PeerId], hostile: int) -> None:
