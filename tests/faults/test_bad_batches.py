@@ -165,3 +165,15 @@ def test_what_a_bad_batch_has_changed_reaches_no_other(monkeypatch):
     assert {note["reason"] for note in swarm.noted("batch_failed")} == {"this batch changed a counter"}
     assert swarm.view.state.training.queue.left_out == 1 and all(map(swarm.contributed, swarm.hosts))
     assert_nobody_is_blamed(swarm)
+
+
+@pytest.mark.parametrize(("peers", "step_batches"), [(1, 1), (2, 4), (8, 8)])
+def test_a_batch_that_fits_no_memory_is_left_out_and_named_and_no_other(spoil, peers, step_batches):
+    swarm = computing(peers, rules={"workload": Workload(step_batches, step_batches, 40 * step_batches)})
+    spoil(order.seed_at(swarm.run, bad := 5 * step_batches + 1).__eq__, raising(MemoryError()))
+    swarm.expect(lambda: swarm.view.state.training.ending == "finished", 600)
+    queue = swarm.view.state.training.queue
+    assert queue.first_left_out == [bad] and queue.counted == 40 * step_batches - 1
+    assert all("memory" in note["reason"] for note in swarm.noted("batch_failed"))
+    assert not swarm.view.state.workers.scores
+    assert_nobody_is_blamed(swarm)

@@ -1,6 +1,7 @@
 """The engine's answers to the jobs of training, with real arithmetic."""
 
 from itertools import count
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -35,8 +36,8 @@ def engine_at(step, **options):
     return swarm.hosts[0].engine
 
 
-def compute(engine, *, age=0, columns=1, twice=False, wanted=lambda: True):
-    job = UpdateJob(engine.model.step - age, 0, BATCHES)
+def compute(engine, *, age=0, columns=1, twice=False, wanted=lambda: True, batches=BATCHES):
+    job = UpdateJob(engine.model.step - age, 0, batches)
     return engine.perform(ComputeUpdate(job, b"job", columns, twice, wanted))
 
 
@@ -83,6 +84,43 @@ def test_a_peer_on_which_every_batch_fails_stops_and_blames_none(fault, error):
     spoil(engine := engine_at(1), lambda _, gradient: fault(gradient))
     with pytest.raises(error):
         compute(engine)
+
+
+def slow_and_failing(monkeypatch, fault, is_bad):
+    """An engine whose batches take a second by its clock, and a list of those that it computes."""
+    engine, calls = engine_at(1), []
+    monkeypatch.setattr(failures, "time", SimpleNamespace(monotonic=lambda: len(calls)))
+    spoil(
+        engine, lambda seed, gradient: calls.append(seed) or (fault(gradient) if is_bad(seed) else gradient)
+    )
+    return engine, calls
+
+
+LATE_FAULTS = [lambda _: 1 / 0, lambda gradient: np.append(gradient[1:], np.float32("nan"))]
+
+
+@pytest.mark.parametrize("fault", LATE_FAULTS)
+@pytest.mark.parametrize(
+    ("size", "places"), [(1, [0]), (3, [0]), (3, [2]), (3, [0, 2]), (8, [1, 5]), (2, [0, 1])]
+)
+def test_naming_the_batches_that_fail_takes_no_longer_than_the_deadline_allows(
+    monkeypatch, fault, size, places
+):
+    bad, batches = set(), tuple(range(1000, 1000 + size))
+    engine, calls = slow_and_failing(monkeypatch, fault, bad.__contains__)
+    assert compute(engine, batches=batches).root
+    bad.update(seeds(engine.run, UpdateJob(1, 0, batches))[place] for place in places)
+    for _ in range(2):
+        calls.clear()
+        assert compute(engine, batches=batches).places == places and len(calls) <= 1.3 * size
+
+
+@pytest.mark.parametrize("fault", LATE_FAULTS)
+def test_a_slow_peer_on_which_every_batch_fails_stops_at_its_second_job(monkeypatch, fault):
+    engine, _ = slow_and_failing(monkeypatch, fault, lambda _: True)
+    assert compute(engine, batches=(1,)).places == [0]
+    with pytest.raises(UserError):
+        compute(engine, batches=(2,))
 
 
 def test_a_lack_of_memory_blames_no_batch(monkeypatch):

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.errors import Inexact, UserError
 from swarmgrad.numeric.specs import OptimizerSpec, TensorSpec
-from swarmgrad.numeric.vectors import add_to_mean
+from swarmgrad.numeric.vectors import add_to_mean, is_finite
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.workspace import Workspace
 
@@ -103,9 +103,17 @@ class Task(ABC):
         gradient = self.gradient(parameters, seed, share)
         return gradient if share == 1 else gradient * np.float32(share)
 
-    def mean(self, parameters: Vector, seeds: Sequence[bytes], effort: int, step: int) -> Vector:
+    def mean(
+        self,
+        parameters: Vector,
+        seeds: Sequence[bytes],
+        effort: int,
+        step: int,
+        reach: Callable[[int | None], None] = lambda _: None,
+    ) -> Vector:
         """Of the contributions for several batches. They are added in order, which gives the same bytes.
 
+        It ends at the first that is not finite. `reach` is told each one's place, and None after the last.
         The result may be a buffer that the next call overwrites.
         """
         if len(seeds) == 1:
@@ -114,10 +122,11 @@ class Task(ABC):
             self._mean_buffer = np.empty_like(parameters)
         for place, seed in enumerate(seeds):
             self.between_steps()
-            part = self.contribution(parameters, seed, effort, step)
-            if not np.isfinite(part[0]):  # Finding out why may have spoiled a cache for the next batch.
+            reach(place)
+            if not is_finite(part := self.contribution(parameters, seed, effort, step)):
                 return part
             add_to_mean(self._mean_buffer, part, place, len(seeds))
+        reach(None)
         return self._mean_buffer
 
     def examples_digest(self, seed: bytes) -> bytes:

@@ -7,10 +7,13 @@ from typing import NamedTuple
 
 from swarmgrad.errors import DiskError, Inexact, UserError, describe, has_lost_device, is_machines_fault
 from swarmgrad.node.compute.divergence import diverged, is_finite
+from swarmgrad.protocol.training.jobs import TaskFailed, Unable
 from swarmgrad.tasks.base import DamagedData, HiddenState, Vector
 
 MEMORY_WAITS = (0.0, 0.5, 2.0)
 """Seconds before each further attempt at a gradient for which the memory or the device failed."""
+SPARE_SHARE, QUICK_SECONDS = 0.3, 0.25
+"""A deadline leaves about this share of a job's usual time to spare, and at least so many seconds."""
 NOT_FINITE = "the gradient is not finite"
 
 Computation = Callable[[], Vector]
@@ -34,18 +37,90 @@ def attempt(compute: Computation) -> Vector | Failure:
     return result
 
 
-def places_at_fault(batches: Sequence[Computation]) -> list[int] | Failure:
-    """Of batches that fail together: those that fail alone, or else all. Or the machine's failure."""
-    places = []
-    for place, compute in enumerate(batches if len(batches) > 1 else ()):
-        if isinstance(result := attempt(compute), Failure):
-            if result.by_machine:
-                return result
-            places.append(place)
-    return places or list(range(len(batches)))
+class Job(NamedTuple):
+    positions: tuple[int, ...]
+    step: int
+    whole: Computation
+    batches: Sequence[Computation]
+    proven: Sequence[Computation]
+    """The batches that worked for the founder."""
+    like_a_batch: Computation
+    """One of those, computed just as the job's own are."""
 
 
-def require_any_to_work(proven: Iterable[Computation], failure: Failure, step: int) -> None:
+class Inquiry:
+    """Computes a job, or finds out what is at fault in about the same time.
+
+    A crew that signs after the deadline gets misses, and its batches return without a mark. So checks that
+    would take longer are left to the ledger, which deals a failing batch several times before it gives it up.
+    """
+
+    def __init__(self) -> None:
+        self.batch_seconds = 0.0
+        """Of the last computation that worked. It is 0 until one has."""
+        self.place: int | None = None
+        """That of the batch that is being computed, if the task tells."""
+        self._doubtful: tuple[int, ...] = ()
+        """The batches of a job in which none has worked, if nothing has worked since."""
+
+    def reach(self, place: int | None) -> None:
+        self.place = place
+
+    def outcome(self, job: Job) -> Vector | TaskFailed | Unable:
+        began, spare = (
+            time.monotonic(),
+            max(QUICK_SECONDS, SPARE_SHARE * len(job.batches) * self.batch_seconds),
+        )
+
+        def whole() -> Vector:
+            self.place, start = None, time.monotonic()
+            gradient = job.whole()
+            if is_finite(gradient):
+                self.batch_seconds, self._doubtful = (time.monotonic() - start) / len(job.batches), ()
+            return gradient
+
+        if not isinstance(result := _once(whole), Failure):
+            return result
+        place, is_quick, was_by_machine = self.place, time.monotonic() - began <= spare, result.by_machine
+        if was_by_machine:
+            gc.collect()
+            if isinstance(_once(job.like_a_batch), Failure):
+                if isinstance(result := attempt(whole), Failure) and result.by_machine:
+                    return Unable(result.reason)
+                place, is_quick = self.place, False
+        if is_quick:  # One error may be chance.
+            result, place = _once(whole), self.place
+            if isinstance(result, Failure) and result.by_machine and not was_by_machine:
+                return Unable(result.reason)
+        if not isinstance(result, Failure):
+            return result
+        found = _faults(job.batches, place, result)
+        if result.by_machine:
+            return Unable(result.reason, list(found))
+        if trouble := next((each for each in found.values() if each.by_machine), None):
+            return Unable(trouble.reason)
+        places = list(found or range(len(job.batches)))
+        if len(places) < len(job.batches):
+            self._doubtful = ()
+        elif is_quick or self._doubtful not in ((), job.positions) or not self.batch_seconds:
+            _require_any_to_work(job.proven, result, job.step)
+            self._doubtful = ()
+        else:
+            self._doubtful = job.positions
+        return TaskFailed(places, result.reason)
+
+
+def _faults(batches: Sequence[Computation], first: int | None, failure: Failure) -> dict[int, Failure]:
+    """The places of those that fail alone. If the `first` of them is known, none is computed twice."""
+    first = 0 if len(batches) == 1 else first
+    found = {} if first is None else {first: failure}
+    for place in range(0 if first is None else first + 1, len(batches)):
+        if isinstance(result := _once(batches[place]), Failure):
+            found[place] = result
+    return found
+
+
+def _require_any_to_work(proven: Iterable[Computation], failure: Failure, step: int) -> None:
     """If the batches that worked for the founder fail too, the machine or the model is at fault."""
     for compute in proven:
         if not isinstance(result := attempt(compute), Failure) or result.by_machine:

@@ -1,5 +1,7 @@
 """My part in my crew's job: computing it, trading shares with my mates, and getting them into the ledger."""
 
+from collections.abc import Sequence
+
 from swarmgrad.protocol.effects import Milestone
 from swarmgrad.protocol.rules import tallies
 from swarmgrad.protocol.rules.state import Work
@@ -68,6 +70,8 @@ class CrewJob:
         if isinstance(outcome, Computed):
             self._record_time()
         self._began = None
+        if isinstance(outcome, Unable) and outcome.places and self._were_at_fault(outcome.places):
+            outcome = TaskFailed(outcome.places, f"it does not fit the memory ({outcome.reason})")
         match outcome:
             case Computed():
                 stage.mark("computed")
@@ -82,9 +86,14 @@ class CrewJob:
                 stage.on_trouble(outcome)
             case Unable():
                 stage.on_trouble(outcome)
-                self._sign(Result("missing", b""))
+                self._sign(Result("missing", bitmap.pack(outcome.places)))
             case None if self.is_wanted():
                 self._sign(Result("missing", b""))
+
+    def _were_at_fault(self, places: Sequence[int]) -> bool:
+        """One machine cannot tell a batch that is too large from a memory that is too small. A crew has."""
+        queue, batches = self._stage.view.state.training.queue, self._work.job.batches
+        return any(batches[place] in queue.retried or batches[place] in queue.failures for place in places)
 
     def _record_time(self, factor: float = 1) -> None:
         if self._began is not None:

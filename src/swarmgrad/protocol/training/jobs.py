@@ -33,9 +33,11 @@ class Unsteady:
 
 @dataclass(frozen=True)
 class Unable:
-    """This machine cannot compute just now, as when its memory is full. That says nothing about a batch."""
+    """This machine cannot compute just now, as when its memory is full. That alone blames no batch."""
 
     reason: str
+    places: Sequence[int] = ()
+    """Of the batches that it could not compute, if it could compute another."""
 
 
 Outcome = Computed | TaskFailed | Unsteady | Unable | None
