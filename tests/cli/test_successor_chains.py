@@ -19,12 +19,14 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.repairing import repair
 from swarmgrad.node.setup.invitations import Invite
+from swarmgrad.node.storage.files import write_whole
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession import founding, swap
 from swarmgrad.node.succession.following import follow
 from swarmgrad.node.succession.lineage import earlier
 from swarmgrad.protocol.types.run import decode_run
 from swarmgrad.protocol.types.signing import member_of
+from swarmgrad.tasks.shards import write_shards
 
 COUNTING = """
 import numpy as np
@@ -309,6 +311,30 @@ def test_an_organizer_that_follows_has_its_data_again_after_it_switches_back(rea
     shutil.rmtree(organizer.shards)  # As its peer does, which now keeps a volunteer's share.
     reading.go_back(organizer)
     assert {path.name: path.read_bytes() for path in organizer.shards.iterdir()} == shards
+
+
+@pytest.mark.parametrize("is_new", [True, False], ids=["new data", "the same data"])
+def test_a_volunteer_keeps_its_share_of_data_that_the_successor_would_not_keep(reading, is_new):
+    member = reading.member
+    place, held = earlier(member, member.run_blob().digest), set(os.listdir(member.shards))
+    text = f"steps = 30\n{with_data(reading.folder, 'new', 50) * is_new}"
+    follow(member, reading.successor(reading.organizer, text=text), print)
+    assert held and {path.name for path in place.shards.glob("*")} == (held if is_new else set())
+
+
+def test_what_an_interrupted_founding_leaves_is_not_shared_and_no_draft_is_written_through(reading):
+    organizer, target = reading.organizer, Home(reading.folder / "elsewhere")
+    shards = {path.name: path.read_bytes() for path in organizer.shards.iterdir()}
+    (organizer.shards / "drafts").mkdir()
+    for draft in "partial", ".partial":
+        os.link(organizer.shards / min(shards), organizer.shards / draft)
+    swap.share_shards(organizer, target)
+    assert set(os.listdir(target.shards)) == set(shards)
+    write_shards([b"other"], organizer.shards)
+    write_whole(organizer.shards / bytes(32).hex(), b"other", organizer.shards / ".partial")
+    assert {name: (organizer.shards / name).read_bytes() for name in shards} == shards
+    with swap.exclusive(organizer):
+        assert not (organizer.shards / "drafts").exists()
 
 
 def test_following_prunes_by_the_limit_that_it_is_given(collective, cli):

@@ -19,6 +19,7 @@ from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, Dataset
 from swarmgrad.protocol.types.run import MAX_SHARD_BYTES as MAX_SHARD_BYTES
 from swarmgrad.tasks.sources import refuse_secrets
 
+DRAFTS = "drafts"
 SHARD_LEVEL = 4
 """A shard of the dataset holds 2 to the power of this many batches. Fewer mean less fetched ahead of need."""
 MANY_SHARDS = 1 << 16
@@ -73,6 +74,7 @@ def write_shards(contents: Iterable[bytes], folder: Path) -> tuple[bytes, ...]:
         # The rename keeps an interrupted write from leaving wrong bytes under a digest's name.
         partial = folder / "partial"
         folder.mkdir(parents=True, exist_ok=True)
+        partial.unlink(missing_ok=True)  # It may be another name of a shard.
         partial.write_bytes(content)
         _put(partial, folder / digests[-1].hex())
     return tuple(digests)
@@ -117,7 +119,7 @@ class _DatasetWriter:
 
     def __init__(self, folder: Path, local_steps: int, expected_bytes: int) -> None:
         self._folder, self._local_steps, self._expected_bytes = folder, local_steps, expected_bytes
-        self.drafts = folder / "drafts"
+        self.drafts = folder / DRAFTS
         self._pending: list[bytes] = []
         self._shards: list[tuple[bytes, int]] = []
         """The top of each one's tree, and its number of leaves."""

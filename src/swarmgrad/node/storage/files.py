@@ -40,6 +40,7 @@ def write_durably(path: Path, data: bytes, mode: int = 0o644) -> None:
 
 def write_whole(path: Path, data: Buffer, partial: Path, mode: int = 0o644) -> None:
     """The same by way of the file `partial`, but a power cut soon afterwards may still undo it."""
+    partial.unlink(missing_ok=True)  # It may be another name of a file that must stay.
     with open(partial, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
         file.write(data)
         file.flush()

@@ -35,6 +35,7 @@ from swarmgrad.node.storage.store import DATABASE, READY
 from swarmgrad.node.succession.lineage import earlier, held_runs
 from swarmgrad.node.succession.vacancy import require_no_foreign_files
 from swarmgrad.protocol.types.run import FORMAT, format_of, origin_of
+from swarmgrad.tasks.shards import DRAFTS
 
 DRAFT, CLEARED = ".drafting", "cleared"
 RETURNING = "returning"
@@ -51,7 +52,8 @@ def retire(home: Home) -> None:
 def exclusive(home: Home) -> Iterator[None]:
     """Hold the folder against its peer and other commands, and complete or drop an interrupted swap."""
     with lock_directory(home.path, f"another command is changing {home.path}"), home.locked():
-        shutil.rmtree(home.path / DRAFT, ignore_errors=True)
+        for drafts in home.path / DRAFT, home.shards / DRAFTS:
+            shutil.rmtree(drafts, ignore_errors=True)
         _finish(home)
         mend_key(home)
         yield
@@ -76,9 +78,13 @@ def vacant(home: Home) -> Iterator[None]:
                     home.path.rmdir()
 
 
+def _held_shards(home: Home) -> list[bytes]:
+    return [bytes.fromhex(path.name) for path in home.shards.glob("[0-9a-f]" * 64)]
+
+
 def share_shards(source: Home, target: Home, names: Iterable[bytes] | None = None) -> None:
     """Give `target` the shards of `source`, or those named, as hard links where the disk has those."""
-    paths = source.shards.glob("*") if names is None else (source.shards / name.hex() for name in names)
+    paths = (source.shards / name.hex() for name in (_held_shards(source) if names is None else names))
     for path in filter(Path.exists, paths):
         target.shards.mkdir(parents=True, exist_ok=True)
         try:
@@ -116,7 +122,7 @@ def install(home: Home, source: Home) -> None:
     if (place := earlier(home, home.run_blob().digest)).run_file.exists():
         # An older release could hold a run twice.
         place.path.rename(f"{place.path}.{secrets.token_hex(4)}")
-    _keep_data(home, place)
+    _keep_data(home, place, source)
     share_shards(source, home)
     if (database := home.path / DATABASE).exists():
         # Closing a database folds its log into it, which frees most of its room.
@@ -138,19 +144,20 @@ def _set_proof_aside(home: Home) -> None:
     marks.set_aside()
 
 
-def _keep_data(home: Home, place: Home) -> None:
+def _keep_data(home: Home, place: Home, coming: Home) -> None:
     """The run that is left keeps the files that its task is built from, since the next run may prune them.
 
-    It keeps its batches too if this peer is their source.
+    It keeps its batches too if this peer is their source, or if the `coming` run has others.
     """
     if is_current(home):
         run = view.run if (view := stored_view(home)) else home.run()
         is_source = run.is_source(home.identity().key)
+        if not (is_current(coming) and run.task.has_batches_of(coming.run().task)):
+            share_shards(home, place, run.task.shard_names)
         for version in run.versions:
             share_shards(home, place, version.task.shard_names if is_source else version.task.shards)
     else:
-        names = (bytes.fromhex(path.name) for path in home.shards.glob("[0-9a-f]" * 64))
-        share_shards(home, place, [name for name in names if not part_named(name)])
+        share_shards(home, place, [name for name in _held_shards(home) if not part_named(name)])
 
 
 def is_current(home: Home) -> bool:
