@@ -1,20 +1,24 @@
 """A run by epochs keeps enough steps, and keeps its place in the schedule when they get another size."""
 
 import re
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
 from swarmgrad.node.amending.consent import reason_to_ask
+from swarmgrad.node.amending.drafting import read_change
+from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.settings import Settings
 from swarmgrad.numeric.rates import learning_rate
 from swarmgrad.protocol.rules.state import Queue, Training
 from swarmgrad.protocol.types.amendments import Change, Edition, with_edition
 from swarmgrad.protocol.types.records import encode
-from swarmgrad.protocol.types.run import Workload
+from swarmgrad.protocol.types.run import Origin, Workload
 from tests.cli.test_amend_files import FITTED, RECORDS
 from tests.cli.test_amend_files import desk as desk
+from tests.protocol.bench import Bench
 
 
 def file(step_batches, optimizer=""):
@@ -77,3 +81,26 @@ def test_one_crew_can_fill_a_scripts_step_however_many_were_expected(desk):
     desk.write_script(80)
     workload = desk.charter(f"{FITTED}[expect]\npeers = 60\n[rules]\nstep_batches = 8", None).rules.workload
     assert workload.job_batches == 8
+
+
+def test_an_amendment_does_not_end_a_run_by_epochs_that_are_used_up(desk, monkeypatch):
+    desk.found(f"epochs = 3\n{RECORDS}")
+    view = Reader.view
+
+    def later(reader):
+        (found := view(reader)).state.training.queue.counted = 400
+        return found
+
+    monkeypatch.setattr(Reader, "view", later)
+    with pytest.raises(UserError, match=r"used 400 batches already.*--end"):
+        desk.amended(f"epochs = 2\n{RECORDS}")
+    assert desk.amended(f"epochs = 2.5\n{RECORDS}").rules.workload.total_batches == 500
+
+
+def test_epochs_do_not_change_the_length_of_a_migrated_run_that_counts_steps(desk):
+    run = desk.found(f"steps = 600\n{RECORDS}")
+    reader = SimpleNamespace(
+        run=replace(run, origin=Origin(bytes(32), 1), nonce=b""), home=desk.home, view=lambda: Bench(1).view
+    )
+    with pytest.raises(UserError, match="give steps = 600"):
+        read_change(desk.write(f"epochs = 1\n{RECORDS}"), reader, desk.home, 1, print)

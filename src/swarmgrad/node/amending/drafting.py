@@ -70,6 +70,8 @@ def read_change(
                 f"{file}: an amendment cannot change {key} from {before.get(key)!r:.80} to "
                 f"{after.get(key)!r:.80}: put it back, {_SUCCESSOR}"
             )
+    if wanted.rules.workload != run.rules.workload and charter.task.has_batches_of(run.task):
+        _check_epochs(file, wanted.rules.workload.total_batches, reader)
     if charter.task.code_digest != run.task.code_digest:
         raise UserError(f"an amendment cannot change the task's code: put it back, {_SUCCESSOR}")
     try:
@@ -84,6 +86,21 @@ def read_change(
         None if same_data else _data(charter.task, reader, draft.shards),
         None if wanted.rules.workload == run.rules.workload else wanted.rules.workload,
     )
+
+
+def _check_epochs(file: Path, total: int, reader: Reader) -> None:
+    """An end cannot be amended back, so `epochs` must not bring one by surprise."""
+    run, queue = reader.run, reader.view().state.training.queue
+    if total and run.origin and not (run.nonce or run.rules.workload.total_batches):
+        raise UserError(
+            f"{file}: since its migration this run counts steps, so `epochs` would change its length: "
+            f"give steps = {run.steps}, or another number"
+        )
+    if 0 < total <= (used := queue.counted + queue.left_out):
+        raise UserError(
+            f"{file}: the run has used {used:,} batches already, and these epochs have {total:,}: raise "
+            "`epochs`, which counts them all, or end the run with `swarmgrad amend --end`"
+        )
 
 
 def _as_founded(charter: Charter, run: Run, named: set[str]) -> Run:
