@@ -82,6 +82,7 @@ Receivers order each part from whoever can deliver it first. Members behind NAT 
 | [Waits of an exchange](exchange-waits.md) | Why did members on slow links ask for parts too early, and what ended that? | yes |
 | [Collectors without hubs](hubs.md) | How do votes travel among thousands of members, when most relays may be hostile? | yes |
 | [Behind NAT](behind-nat.md) | What power do members with open ports have, and what limits it? | in part |
+| [Budgets](budgets.md) | What may a peer keep, pass on and look up for others, and does that fit 270 liars? | yes |
 | [Hole punching](punching.md) | How do peers behind NAT carry their share, and what of pairs that cannot link? | in part |
 | [Addresses and guests](addresses-and-guests.md) | When is an address believed, and whom does a peer serve? | yes |
 | [Link layer](link-layer.md) | Where does the CPU go, and how do votes pass tensors? | yes |

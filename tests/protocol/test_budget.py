@@ -8,16 +8,17 @@ import pytest
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.pool import SPARE_SUMS, Pool
+from swarmgrad.protocol.core_jobs import ReadCommits
 from swarmgrad.protocol.net.early import MAX_DISTANT_BYTES, TOTAL_BYTES, Early
 from swarmgrad.protocol.net.relayed import Relayed
 from swarmgrad.protocol.net.routes import GROUPS
 from swarmgrad.protocol.tally import Tally
-from swarmgrad.protocol.training.shares import ShareCollector
+from swarmgrad.protocol.training.shares import DISSENTS_PER_SIGNER, ShareCollector
 from swarmgrad.protocol.types.entries import Result
 from swarmgrad.protocol.types.net_messages import Meet
-from swarmgrad.protocol.types.records import Signed
-
-from .bench import Bench
+from swarmgrad.protocol.types.records import Signed, encode
+from swarmgrad.protocol.types.sync_messages import Commits, Compare, Rival, Status
+from swarmgrad.protocol.types.training_messages import SliceShare
 
 MEMBERS, LIARS, HONEST = 1800, range(270), range(270, 1800)
 
@@ -55,8 +56,8 @@ def test_a_relay_on_a_home_line_passes_every_honest_vote_at_once_and_keeps_most_
 
 
 def test_made_up_sums_have_a_total_and_leave_room_for_those_of_a_whole_group():
-    view = Bench(4 * GROUPS).view
-    pool, signature = Pool(SimpleNamespace(view=view, forgers=set(), now=0), view), bytes(48)
+    ctx = WatchedSwarm(4 * GROUPS, floats=3000).hosts[0].peer.ctx
+    pool, signature = Pool(ctx, ctx.view), ctx.options.identity.bls_sign(b"other")
     for collector in range(40):
         for number in range(100):
             pool.add_share(collector, bytes([collector, number]), signature, frozenset([1]))
@@ -84,3 +85,53 @@ def test_only_a_member_can_ask_to_punch_a_link(has_a_pass):
     host.peer.ctx.admitted.update([-50] * has_a_pass)
     swarm.feed(host, fx.Received(-50, Meet(("192.0.2.1:1",), answer=False)))
     assert not host.peer.network.puncher._callers
+
+
+def test_a_liar_brings_up_further_results_in_only_a_few_columns():
+    swarm = WatchedSwarm(19, floats=300_000)
+    swarm.advance(3)
+    trainer = swarm.hosts[0].peer.trainer
+    while not (planned := trainer._attempt._exchange.columns):
+        swarm.wait(0.001)
+    assert len(planned.names) > DISSENTS_PER_SIGNER
+    for root in bytes(32), b"r" * 32:
+        for part, name in zip(planned.slices, planned.names, strict=True):
+            planned.on_share(18, SliceShare(0, part, name, root, swarm.hosts[18].identity.bls_sign(root)))
+    assert sum(len(each._signatures) - 1 for each in planned.shares.values()) == DISSENTS_PER_SIGNER
+
+
+def at_rest(peers):
+    swarm = WatchedSwarm(peers, floats=3000, steps=3)
+    swarm.advance(3, swarm.hosts)
+    swarm.wait(1)
+    return swarm, swarm.hosts[0]
+
+
+@pytest.mark.parametrize("answer", [Commits, Rival])
+def test_short_requests_draw_the_same_blocks_only_within_the_budget(answer):
+    swarm, host = at_rest(40)
+    swarm.feed(host, fx.Flowing(None, 1 / 250e3))
+    swarm.wait(1)
+    last, answers = host.peer.ctx.view.last_height, swarm.sent(answer)
+    longest = max(range(1, last), key=lambda height: len(encode(swarm.checker.blocks[height - 1])))
+    request = Status("ask", last) if answer is Commits else Compare(longest - 1, longest, bytes(32))
+    for _ in range(1000):
+        for liar in range(34, 40):
+            swarm.feed(host, fx.Received(liar, request))
+        swarm.wait(0.02)
+    assert 0 < sum(len(encode(each)) for *_, each in answers) < 20 * 250e3 / 6
+
+
+def test_comparisons_of_ledgers_take_turns_at_the_disk():
+    (swarm, host), reads = at_rest(40), []
+
+    def observe(who, effect):
+        if who is host and isinstance(effect, fx.Perform) and isinstance(effect.job, ReadCommits):
+            reads.append(effect.job)
+
+    swarm.observers.append(observe)
+    for _ in range(100):
+        for asker in range(1, 40):
+            swarm.feed(host, fx.Received(asker, Compare(0, 4, bytes(32))))
+        swarm.wait(0.01)
+    assert 0 < len(reads) * 0.001 < 1 / 4 and {read.most for read in reads} == {1}

@@ -33,7 +33,7 @@ MB = 1 << 20
 LONGEST = MAX_MESSAGE_BYTES - 600
 """That leaves room for the envelopes."""
 UPLINK = 2.5e6
-WAVE, WAVE_SECONDS, MOST_WAVES = 400, 0.5, 40
+WAVE, WAVE_SECONDS, MOST_WAVES = 400, 0.5, 100
 SENDERS = {"stranger": -100, "watcher": -101, "member": 6}
 BLOB = Blob.of(bytes(CHUNK_BYTES))
 

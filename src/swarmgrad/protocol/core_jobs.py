@@ -12,7 +12,7 @@ from swarmgrad.protocol.types.blocks import StepRecord
 from swarmgrad.protocol.types.commits import Certified, Commit
 from swarmgrad.protocol.types.records import MAX_COUNT, Record
 from swarmgrad.protocol.types.run import TaskSpec
-from swarmgrad.protocol.types.sync_messages import Base, Trust
+from swarmgrad.protocol.types.sync_messages import MAX_COMMITS, Base, Trust
 
 R = TypeVar("R")
 CHUNK_BYTES = 4 << 20
@@ -278,3 +278,4 @@ class ReadCommits(Job[list[Commit]]):
 
     queue = Queue.SERVE
     start: int
+    most: int = MAX_COMMITS

@@ -65,7 +65,10 @@ class Follower:
         self._ctx, self._network, self._host = ctx, network, host
         fetcher, reconsider = network.fetcher, partial(ctx.attempt, host.reconsider)
         self.sync = Sync(
-            ctx, self.status, lambda: self._snapshots.has_the_line or self.replica.holds_up_blocks
+            ctx,
+            network.router.relayed,
+            self.status,
+            lambda: self._snapshots.has_the_line or self.replica.holds_up_blocks,
         )
         self.poll = StatusPoll(ctx, network.router, self.status)
         self.greet: Callable[[list[PeerId]], None] = partial(self.sync.say, "hello")
@@ -79,7 +82,7 @@ class Follower:
             owners_word=memory.owners_word,
             last_vote=memory.record.height if memory.record else 0,
         )
-        self._rivals = Rivals(ctx, lambda: self.recovery.done)
+        self._rivals = Rivals(ctx, network.router.relayed, lambda: self.recovery.done)
         self.freshness = freshness = Freshness(ctx, memory.age, memory.elapsed)
         self._snapshots: Snapshots = Snapshots(ctx, fetcher, self._jump, freshness, memory.spare_steps)
         self.replica: Replica = Replica(

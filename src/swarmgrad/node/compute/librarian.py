@@ -20,7 +20,7 @@ from swarmgrad.protocol.types.blocks import StepRecord
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.records import MAX_BLOCK_BYTES, encode
-from swarmgrad.protocol.types.sync_messages import MAX_COMMITS, Base
+from swarmgrad.protocol.types.sync_messages import Base
 
 SNAPSHOT_BLOCKS = 32
 SEARCHED_STATES = 4
@@ -148,6 +148,6 @@ class Librarian:
             for commit in commits(self._store, job.start, page=1):
                 found.append(commit)
                 size += len(encode(commit))
-                if size > MAX_BLOCK_BYTES or len(found) == MAX_COMMITS:
+                if size > MAX_BLOCK_BYTES or len(found) == job.most:
                     break
         return found

@@ -1,6 +1,6 @@
-"""How much of my uplink the statements and letters of others may take, and in which lane."""
+"""How much of my uplink may go to others' statements and letters, and to blocks that they had before."""
 
-from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.core import NOBODY, Core
 from swarmgrad.protocol.effects import Urgency
 from swarmgrad.protocol.net.budget import Flow
 from swarmgrad.protocol.quorums import most_hostile
@@ -40,6 +40,10 @@ class Relayed:
         if len(signed.body) <= SHORT_BYTES and self._prompt.spend(account, size):
             return "control"
         return "background" if len(signed.body) <= LONGEST_BYTES and self._late.spend(account, size) else None
+
+    def may_repeat(self, asker: PeerId, size: int) -> bool:
+        """Charge for a block that a short request can draw again and again. Guests' keys are free."""
+        return self._late.spend((max(asker, NOBODY), False), size + ENVELOPE_BYTES)
 
     def refill(self) -> None:
         seconds, self._since = self._ctx.now - self._since, self._ctx.now

@@ -14,6 +14,8 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.core import NOBODY, Core
 from swarmgrad.protocol.core_jobs import ReadCommits, ReadFingerprint
 from swarmgrad.protocol.lifecycle import Turn
+from swarmgrad.protocol.net.errands import Errands
+from swarmgrad.protocol.net.relayed import Relayed
 from swarmgrad.protocol.rules import proofs, roll
 from swarmgrad.protocol.sync.snapshots import certifiers
 from swarmgrad.protocol.types import bitmap
@@ -45,9 +47,9 @@ class Rivals:
     differ. So each block that a member shows also counts as its word on that height.
     """
 
-    def __init__(self, ctx: Core, has_resumed: Callable[[], bool]) -> None:
-        self._ctx, self._has_resumed = ctx, has_resumed
-        self._reading: set[tuple[PeerId, str]] = set()
+    def __init__(self, ctx: Core, relayed: Relayed, has_resumed: Callable[[], bool]) -> None:
+        self._ctx, self._relayed, self._has_resumed = ctx, relayed, has_resumed
+        self._errands = Errands(ctx)
         self._busy_until: dict[PeerId, float] = {}
         self._stranger = NOBODY
         """The one guest that I compare with. A ledger that is old enough lists none of the members."""
@@ -136,7 +138,7 @@ class Rivals:
 
     def _show(self, peer: PeerId, *heights: int) -> None:
         def show(own: Commit | None = None) -> None:
-            if own:
+            if own and self._relayed.may_repeat(peer, len(own.block)):
                 self._ctx.send([peer], Rival(own))
             self._show(peer, *held[1:])
 
@@ -228,14 +230,11 @@ class Rivals:
         lane: str = "search",
     ) -> None:
         """One at a time in each lane. What is dropped comes up again with the next stray block."""
-        scope, turn = self._ctx.forever, (peer, lane)
 
         def read(commits: list[Commit]) -> None:
-            self._reading.discard(turn)
             return then(commits[0]) if commits else otherwise()
 
-        if turn not in self._reading and 1 <= height < self._ctx.view.height:
-            self._reading.add(turn)
+        is_held = 1 <= height < self._ctx.view.height
+        if is_held and self._errands.run(peer, lane, PAUSE_SECONDS, ReadCommits(height, 1), read):
             busy = {other: end for other, end in self._busy_until.items() if end > self._ctx.now}
             self._busy_until = busy | {peer: self._ctx.now + SEARCH_SECONDS}
-            scope.after(PAUSE_SECONDS, lambda: scope.run(ReadCommits(height), read))

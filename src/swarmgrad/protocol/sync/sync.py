@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import FindFirst, ReadCommits
 from swarmgrad.protocol.effects import Urgency
+from swarmgrad.protocol.net.relayed import Relayed
 from swarmgrad.protocol.sync.chain import MAX_UNSAVED_BLOCKS
 from swarmgrad.protocol.sync.mender import Mender
 from swarmgrad.protocol.types.commits import Commit
@@ -24,9 +25,11 @@ NEAR_BLOCKS = 4
 
 
 class Sync:
-    def __init__(self, ctx: Core, status: Callable[[], Status], yields: Callable[[], bool]) -> None:
+    def __init__(
+        self, ctx: Core, relayed: Relayed, status: Callable[[], Status], yields: Callable[[], bool]
+    ) -> None:
         """I ask for no blocks while `yields` holds."""
-        self._ctx, self._status, self._yields = ctx, status, yields
+        self._ctx, self._relayed, self._status, self._yields = ctx, relayed, status, yields
         self.mender = Mender(ctx)
         self.saved_height = ctx.view.last_height
         self._last_saved: Commit | None = None
@@ -41,7 +44,7 @@ class Sync:
         self._followers: dict[PeerId, int] = {}
         """Who waits for which block that I have not saved yet."""
         self._served: dict[PeerId, int] = {}
-        """The height up to which I have sent each member blocks."""
+        """The height up to which I have sent each peer blocks."""
         self._pages: dict[PeerId, tuple[int, float]] = {}
         """Where the full page that I last asked each peer for begins, and when I asked."""
 
@@ -175,7 +178,7 @@ class Sync:
             commits = commits[: max(0, ban + 1 - start)]
         urgent = peer >= 0 and start >= max(ctx.view.height - NEAR_BLOCKS, self._served.get(peer, 0))
         urgency: Urgency = "control" if urgent else "background"
-        if urgent:
+        if urgent or peer < 0:
             self._served[peer] = start + len(commits)
         if commits:
             ctx.send([peer], Commits(start, tuple(commits)), urgency=urgency)
@@ -204,7 +207,9 @@ class Sync:
         if start > self.saved_height:
             self._followers[peer] = start
         elif start == self.saved_height and self._last_saved:
-            send([self._last_saved])
+            is_repeat = start < self._served.get(peer, 0)
+            if not is_repeat or self._relayed.may_repeat(peer, len(self._last_saved.block)):
+                send([self._last_saved])
         elif peer not in self._reading:
             self._reading.add(peer)
             ctx.forever.run(ReadCommits(max(start, 1)), send)

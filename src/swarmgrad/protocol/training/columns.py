@@ -9,9 +9,10 @@ from collections.abc import Callable
 from itertools import cycle
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.rules.ring import Crew
 from swarmgrad.protocol.training.jobs import ComputeSlice, Unsteady
-from swarmgrad.protocol.training.shares import ShareCollector
+from swarmgrad.protocol.training.shares import DISSENTS_PER_SIGNER, ShareCollector
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.types.entries import Result, Slice
 from swarmgrad.protocol.types.jobs import Plan
@@ -42,6 +43,7 @@ class Columns:
         self.waits = 0
         self.proofs: dict[int, Proof] = {}
         self.shares: dict[int, ShareCollector] = {}
+        self._dissents = Quota(DISSENTS_PER_SIGNER)
         self._started: set[int] = set()
         self._mine: dict[int, SliceShare] = {}
 
@@ -120,7 +122,7 @@ class Columns:
         stage = self._stage
         if column not in self.shares:
             self.shares[column] = ShareCollector(
-                stage.ctx, stage.view.domain, stage.attempt, self.names[column]
+                stage.ctx, stage.view.domain, stage.attempt, self.names[column], self._dissents
             )
         return self.shares[column]
 

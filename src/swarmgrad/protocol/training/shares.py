@@ -3,6 +3,7 @@
 from collections import Counter
 
 from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.rules.state import Try
 from swarmgrad.protocol.tally import Tally as Signatures
 from swarmgrad.protocol.types import bitmap
@@ -13,10 +14,16 @@ from swarmgrad.protocol.types.signing import Domain
 
 RESULTS_PER_SIGNER = 2
 """An honest member may say that its data is missing, and then get a root after all."""
+DISSENTS_PER_SIGNER = 4
+"""The jobs of a plan for which one member may bring up a further result. Each costs a pairing."""
 
 
 class ShareCollector:
-    def __init__(self, ctx: Core, domain: Domain, attempt: Try, job: bytes) -> None:
+    def __init__(
+        self, ctx: Core, domain: Domain, attempt: Try, job: bytes, dissents: Quota | None = None
+    ) -> None:
+        """The collectors of one plan share their `dissents`."""
+        self._dissents = Quota(DISSENTS_PER_SIGNER) if dissents is None else dissents
         self._ctx, self._domain, self._attempt, self.job = ctx, domain, attempt, job
         self._signatures: dict[Result, Signatures] = {}
         self._results_of: Counter[PeerId] = Counter()
@@ -34,6 +41,8 @@ class ShareCollector:
         known = self._signatures.get(result)
         signatures = known or Signatures(self._ctx, self._message(result), 0, lambda _: False)
         if not signatures.wants(signer):
+            return None
+        if self._signatures and not known and not self._dissents.spend(signer):
             return None
         self._results_of[signer] += 1
         self._signatures[result] = signatures
