@@ -6,4 +6,4 @@
 
 **Fix.** A leader hurries for a ready member only if the run may train. While there are no crews, each member gets one quick return and one quick readiness in a tick (`consensus/arrivals.py`). Leaving is never held up. The cost is that a member that returns twice within ten seconds, while there are no crews, waits for the next tick. Each liar can still cause about five blocks in a tick, up to the two a second that any change of seats allows.
 
-**Test.** The attack `flicker` in `tests/lab/test_floods_of_members.py`.
+**Test.** The attack `flicker` in `tests/protocol/test_floods_of_members.py`.

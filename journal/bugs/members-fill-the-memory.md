@@ -6,4 +6,4 @@
 
 **Fix.** All of them use [one bounded store](../budgets.md), with room for each sender and a total. It holds digests of submissions, and early messages in their encoded form. A tally is kept only once its share has been counted, in a leader's pool too. Sums on unknown messages have a total, and a member may bring up a further result in only four columns. The cost is one more decoding of each early message.
 
-**Test.** `tests/protocol/test_greatest_floods.py`, `tests/protocol/test_budget.py` and `tests/lab/test_floods_of_members.py`. The attack is `stuff`.
+**Test.** `tests/protocol/test_greatest_floods.py`, `tests/protocol/test_budget.py` and `tests/protocol/test_floods_of_members.py`. The attack is `stuff`.

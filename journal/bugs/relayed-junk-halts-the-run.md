@@ -6,4 +6,4 @@
 
 **Fix.** `net/relayed.py` charges every relayed statement and letter to [a budget](../budgets.md) that follows the uplink. What is over it, or longer than 32 kB, goes behind the step, within a second budget. Nothing longer than a proposal is passed on. A blob joins the step's lane only if it fits that try's allowance. The transport has totals for all that is queued. The case then took 151 steps in 75 s, against 2.05 a second before the attack. The cost is that a relay with a slow uplink may drop honest letters while liars use up the common allowance. Their senders then try other relays.
 
-**Test.** `tests/protocol/test_greatest_floods.py`, `tests/protocol/test_budget.py`, and the attack `junk-mail` in `tests/lab/test_floods_of_members.py`.
+**Test.** `tests/protocol/test_greatest_floods.py`, `tests/protocol/test_budget.py`, and the attack `junk-mail` in `tests/protocol/test_floods_of_members.py`.

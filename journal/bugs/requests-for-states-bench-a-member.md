@@ -6,4 +6,4 @@
 
 **Fix.** The roll is cut to the peer's own. A job looks at four states, askers take turns, and the peer rests four times as long as each turn took (`net/errands.py`). Comparisons of ledgers had the same hole, and take turns in the same way. The cost is that a search through many states takes five times as long.
 
-**Test.** The attack `pester` in `tests/lab/test_floods_of_members.py`, and `tests/protocol/test_budget.py`.
+**Test.** The attack `pester` in `tests/protocol/test_floods_of_members.py`, and `tests/protocol/test_budget.py`.

@@ -20,7 +20,7 @@ from swarmgrad.protocol.types.run import Rules
 PEERS = 14
 RELAYED = Rules(mesh_peers=8)
 PROVABLE = [name for name, kind in BUILT_IN.items() if kind.punishable]
-UNPROVABLE = [name for name in BUILT_IN if name not in [*PROVABLE, "mixed", "bide", "spoil-calls"]]
+UNPROVABLE = [name for name in BUILT_IN if name not in [*PROVABLE, "mixed", "bide", "spoil-calls", "flicker"]]
 SMALL_TEXT = {"task": "text", "task_options": {"width": 16, "layers": 1, "context": 16, "batch": 8}}
 RELEASED = """
     sign-flip label-flip constant stale little-is-enough inner-product mimic drift imprecise one-value

@@ -4,7 +4,7 @@ from typing import Annotated, ClassVar
 
 from msgspec import Meta
 
-from swarmgrad.lab.attacks import crews, exchange, forgery, fuzz, gradients, leaders, network, poison
+from swarmgrad.lab.attacks import crews, exchange, floods, forgery, fuzz, gradients, leaders, network, poison
 from swarmgrad.lab.attacks.base import Attack
 
 SINGLE: dict[str, type[Attack]] = {
@@ -60,6 +60,10 @@ APART: dict[str, type[Attack]] = {
     "stonewall": exchange.Stonewall,
     "stretch": exchange.Stretch,
     "straggle": crews.Straggle,
+    "junk-mail": floods.JunkMail,
+    "stuff": floods.Stuff,
+    "pester": floods.Pester,
+    "flicker": floods.Flicker,
 }
 """These need many steps in a row or a swarm of their own, so `mixed` and `unpunishable` do not deal them."""
 HEIRS = {

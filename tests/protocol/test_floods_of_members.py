@@ -5,7 +5,6 @@ from collections import Counter
 import pytest
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.lab.attacks import floods
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import bases, librarian
@@ -18,15 +17,15 @@ from swarmgrad.protocol.types.net_messages import Give
 from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.sync_messages import Base, WantBase
 
+from .test_greatest_floods import memory
+
 UPLINK = 2.5e6
 
 
 @pytest.mark.parametrize("is_known", [True, False])
 @pytest.mark.parametrize("size", [1000, 30_000, 100_000])
 def test_junk_mail_leaves_a_relay_over_half_of_a_home_line(size, is_known):
-    skirmish = Skirmish(
-        f"{floods.__name__}:JunkMail", 7, 12, settings={"size": size, "per_second": 50}, gradient_seconds=0.5
-    )
+    skirmish = Skirmish("junk-mail", 7, 12, settings={"size": size, "per_second": 50}, gradient_seconds=0.5)
     simulation, sent = skirmish.simulation, Counter()
     if is_known:
         simulation.feed(simulation.hosts[0], fx.Flowing(None, 1 / UPLINK))
@@ -39,6 +38,17 @@ def test_junk_mail_leaves_a_relay_over_half_of_a_home_line(size, is_known):
     skirmish.run()
     assert simulation.now > 9
     assert sent.total() < UPLINK * (simulation.now - 5) / 2
+
+
+def test_stuffing_is_not_kept_although_no_block_comes():
+    swarm = WatchedSwarm(7, hostile=[6], attack="stuff", floats=3000)
+    swarm.advance(2)
+    for host in swarm.hosts[2:6]:
+        swarm.pause(host)
+    swarm.wait(20)
+    before = memory(swarm.hosts[0])
+    swarm.wait(20)
+    assert memory(swarm.hosts[0]) - before < 100_000
 
 
 def test_letters_that_get_no_receipt_do_not_pile_up_without_blocks(monkeypatch):
@@ -56,7 +66,7 @@ def test_searches_for_states_are_short_and_take_turns():
     swarm = WatchedSwarm(
         20,
         hostile=[17, 18, 19],
-        attack=f"{floods.__name__}:Pester",
+        attack="pester",
         rules={"checkpoint_steps": 1},
         floats=3000,
     )
@@ -80,7 +90,7 @@ def test_searches_for_states_are_short_and_take_turns():
 @pytest.mark.parametrize("peers", [7, 14])
 def test_members_that_flicker_get_few_blocks_in_a_pause(peers):
     liars = range(6, peers, 7)
-    swarm = WatchedSwarm(peers, hostile=liars, attack=f"{floods.__name__}:Flicker", floats=3000)
+    swarm = WatchedSwarm(peers, hostile=liars, attack="flicker", floats=3000)
     swarm.advance(2)
     swarm.propose(then="pause")
     swarm.expect(lambda: swarm.view.state.amendments.paused_at)
