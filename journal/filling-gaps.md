@@ -18,6 +18,6 @@ Only one slice of a step is asked for until it comes, so a probe costs one reque
 
 After a pass that gains nothing, the archive dials 16 more members, waits five seconds and makes another. It keeps those links for as long as they fill gaps. `OldBlocks` searches in the same way. By that arithmetic, 1,800 dialable members take about a quarter of an hour. It was tested only in simulated swarms of ten.
 
-Steps may be gone for good, so the rest after a whole turn doubles from a minute to six hours. Meanwhile one request stands, and goes to each new link.
+Steps may be gone for good, so the rest after a whole turn doubles from a minute to six hours. Meanwhile one request stands, and goes to each new link. At first each pass began that request anew, which undid its growing pauses: a test counted 36 requests in two minutes where 10 are allowed. It now outlasts the passes.
 
 An archive behind NAT cannot be dialled, and is found only if it happens to be linked.

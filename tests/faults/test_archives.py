@@ -181,7 +181,7 @@ def test_an_archive_dials_the_roll_until_it_finds_the_one_that_has_its_gap(lost,
     monkeypatch.setattr(horizon, "RECENT_BLOCKS", 32 if lost == "blocks" else 1024)
     swarm = WatchedSwarm(8, rules={"checkpoint_steps": 4})
     swarm.archive = True
-    holder = swarm.join(Profile())
+    swarm.restart([holder := swarm.hosts[2]])  # A newcomer's contacts are the first host and the last.
     swarm.advance(150 if lost == "blocks" else 50, [holder])
     for each in swarm.hosts:
         each.profile.gradient_seconds = 5

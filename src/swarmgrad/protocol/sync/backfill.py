@@ -16,7 +16,7 @@ from swarmgrad.protocol.sync.aggregate_store import AggregateStore
 from swarmgrad.protocol.types.blocks import StepRecord
 
 PAGE_BLOCKS = 256
-SWEEPS, LOOK_SECONDS = 2, 0.1
+SWEEPS, LOOK_SECONDS = 2, 0.05
 """A step is passed over once my links have been asked for it so often."""
 
 
@@ -30,6 +30,9 @@ class Backfill:
     def __init__(self, ctx: Core, fetcher: Fetcher, search: Search) -> None:
         self._ctx, self._fetcher, self._search, self._scope = ctx, fetcher, search, ctx.forever.child()
         self._aggregate_store = AggregateStore(ctx, fetcher, rare_sources=search.peers)
+        self._standing = AggregateStore(ctx, fetcher, rare_sources=())
+        self._awaited: _Gap | None = None
+        """While I dial nobody, one request stands. It is made ever less often, and goes to each new link."""
         self._through = 0
         self._unsearched = 0
         """The highest block that I have yet to look at."""
@@ -42,6 +45,7 @@ class Backfill:
         """Look at all steps up to this one. Every start loads a checkpoint, so a crash loses no gap."""
         self._through, self._unsearched = max(self._through, through), self._ctx.view.last_height
         self._gaps, self._page = set(), (range(0), {})
+        self._await(None)
         self._look()
 
     def look_again(self) -> None:
@@ -88,21 +92,33 @@ class Backfill:
             return self._fetch(gaps.popleft(), lambda _: self._climb(gaps))
         if self._has_gained or self._unsearched:
             return self._look()
-        # The last request stands meanwhile, and goes to each new link.
-        self._search.widen()
+        self._drop_work()
+        self._await(None if self._search.widen() else max(self._gaps))
         return self._scope.after(self._search.seconds_to_wait, self._look)
 
+    def _await(self, gap: _Gap | None) -> None:
+        """Call after a pass without gain, which ends with the newest gap and so with its page."""
+
+        def filled() -> None:
+            self._gaps -= {gap}
+            self._awaited = None
+            self._look()
+
+        if gap != self._awaited:
+            self._awaited = gap
+            self._standing.forget(lambda *_: True)
+            if gap:
+                self._standing.secure(gap.step, self._page[1][gap.step], filled)
+
     def _fetch(self, gap: _Gap, then: Callable[[bool], None]) -> None:
-        """`then` learns whether it is filled. If a step comes after it was given up, a new pass begins."""
-        is_given_up = False
+        """`then` learns whether it is filled."""
 
         def filled() -> None:
             self._gaps.discard(gap)
             self._has_gained = True
-            self._scope.after(0, self._look if is_given_up else lambda: then(True))
+            self._scope.after(0, lambda: then(True))
 
         def watch(work: StepRecord) -> None:
-            nonlocal is_given_up
             if gap in self._gaps:
                 is_given_up = any(self._fetcher.sweeps(digest) >= SWEEPS for digest in work.digests)
                 then(False) if is_given_up else self._scope.after(LOOK_SECONDS, lambda: watch(work))
@@ -116,4 +132,6 @@ class Backfill:
             return watch(work)
 
         self._drop_work()
-        secure() if self._page[0] == gap.page else self._scope.run(FindGaps(gap.page), secure)
+        if gap == self._awaited:
+            return self._scope.after(0, lambda: then(False))
+        return secure() if self._page[0] == gap.page else self._scope.run(FindGaps(gap.page), secure)
