@@ -26,7 +26,7 @@ from swarmgrad.node.overview.log import Log
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.shell import Parts
-from swarmgrad.node.storage.store import file_bytes
+from swarmgrad.node.storage.store import Store, file_bytes
 from swarmgrad.protocol.types.run import Origin
 
 
@@ -61,6 +61,15 @@ def test_what_an_earlier_run_keeps_for_good_counts_towards_the_limit(tmp_path, n
     (folder := tmp_path / "earlier" / "run").joinpath("packs").mkdir(parents=True)
     (folder / name).write_bytes(bytes(2000))
     assert bool(Breaks(Home(tmp_path), Settings(disk_bytes=1000)).reason()) == ("aggregate" not in name)
+
+
+@pytest.mark.parametrize("name", ["model.safetensors", "earlier/run/model.safetensors"])
+def test_an_owners_files_in_the_folder_cost_no_history_and_force_no_break(tmp_path, name):
+    with closing(Store(tmp_path)) as store:
+        before = store.size()
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_bytes(bytes(2 * before))
+        assert store.size() == before and not Breaks(Home(tmp_path), Settings(disk_bytes=before)).reason()
 
 
 def test_a_successor_leaves_room_for_the_checkpoint_that_the_run_before_keeps():

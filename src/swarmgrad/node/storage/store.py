@@ -18,6 +18,7 @@ EARLIER = "earlier"
 """The folder that keeps the runs which a peer has left."""
 READY = ".successor"
 """The folder of a run that is about to take the present one's place."""
+_OWN_FILES = f"{DATABASE}*", "run.bin", "events.jsonl*", "losses.jsonl"
 
 
 class Store:
@@ -199,7 +200,7 @@ class Store:
 
     def size(self) -> int:
         """Bytes on disk, with the log beside the store, earlier runs, and the room for mapped arrays."""
-        others = file_bytes(self._directory, "*") + earlier_bytes(self._directory)
+        others = ledger_bytes(self._directory) + earlier_bytes(self._directory)
         return self._packs.size() + self.mapper.limit + others
 
     def close(self) -> None:
@@ -218,9 +219,14 @@ def file_bytes(directory: Path, pattern: str) -> int:
     return total
 
 
+def ledger_bytes(directory: Path) -> int:
+    """With the run file and the log. Whatever its owner keeps in the folder must cost the peer no history."""
+    return sum(file_bytes(directory, pattern) for pattern in _OWN_FILES)
+
+
 def earlier_bytes(directory: Path) -> int:
     """The ledgers and packs of the runs that a folder has left. Their shards are data, and count apart."""
-    return sum(file_bytes(directory, f"{EARLIER}/*/{pattern}") for pattern in ("*", "packs/*"))
+    return sum(ledger_bytes(each) + file_bytes(each, "packs/*") for each in directory.glob(f"{EARLIER}/*"))
 
 
 def _make_directory(directory: Path) -> None:

@@ -8,7 +8,7 @@ from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.capacity import amount, history_needed
 from swarmgrad.node.storage.shelf import shelved_bytes
-from swarmgrad.node.storage.store import EARLIER, earlier_bytes, file_bytes
+from swarmgrad.node.storage.store import EARLIER, earlier_bytes, file_bytes, ledger_bytes
 from swarmgrad.node.succession.lineage import held_runs
 from swarmgrad.node.succession.source import Opener
 from swarmgrad.protocol.types.run import Run
@@ -19,7 +19,7 @@ def make_room(home: Home, successor: Run, settings: Settings, open_source: Opene
     """Prune old steps if the limit calls for it. Every run keeps its ledger and its last step regardless."""
 
     def excess() -> int:
-        taken = file_bytes(home.path, "*") + file_bytes(home.packs, "*") + earlier_bytes(home.path)
+        taken = ledger_bytes(home.path) + file_bytes(home.packs, "*") + earlier_bytes(home.path)
         return 0 if settings.archive else taken + history_needed(successor, settings) - settings.disk_bytes
 
     for folder in *held_runs(home), home:
