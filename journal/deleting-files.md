@@ -29,7 +29,7 @@ SQLite makes the first hard to keep, since it reports EIO as "database disk imag
 | `Shelf._store` | A damaged shard | A checked copy takes its name in one step |
 | `Shelf._drop` | A shard | It is of other data, or a member has shown it, or the owner has lowered the limit |
 | `repairing.repair` | A shard of an earlier run, to `.damaged` | A wrong hash |
-| `Marks.recall` | The inner mark | None is needed. Without it the folder counts as lost, which only forbids votes |
+| `repairing.repair` | The inner mark, to `.damaged` | It cannot be read. The folder then counts as lost |
 | `events.summarize`, `trim_log` | Old lines of the log | Its size |
 
 The others write a file whole from memory, move a folder's files without losing any, or remove scratch files and marks.

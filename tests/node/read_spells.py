@@ -12,11 +12,12 @@ from pathlib import Path
 
 from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
-from swarmgrad.node.compute.history import WAL_RECORD, remember
+from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.repairing import repair
 from swarmgrad.node.inspect.shrinking import shrink
+from swarmgrad.node.marks import Marks
 from swarmgrad.node.storage.records import Records
 from swarmgrad.node.storage.rescue import rescue_if_damaged
 from swarmgrad.node.storage.scrubbing import Scrubber
@@ -31,7 +32,9 @@ spell.argtypes, spell.restype = (ctypes.c_char_p, ctypes.c_long, ctypes.c_long),
 
 def start(home):
     with closing(Store(home.path)) as store:
-        remember(store, home.run(), home.run_blob().digest, Verifier())
+        Marks(home, home.run_blob().digest, home.path.with_name("marks")).recall(
+            store, home.run(), Verifier()
+        )
 
 
 def patrol(home):
@@ -42,7 +45,9 @@ def patrol(home):
 
 
 def mend_a_block(home):
+    """With hardly any cache, as if the ledger were long."""
     with closing(Records(home.path / DATABASE, readonly=False)) as records:
+        records._writer.executescript("PRAGMA cache_size = 1; PRAGMA shrink_memory")
         records._rebuild()
 
 
@@ -102,7 +107,7 @@ def main(name, sound, place):
 
     before = holdings(Home(shutil.copytree(sound, place)))
     reads = attempt(0, 0)
-    assert reads
+    assert reads and not losses(chore, sound, home, before)
     for first in range(0, reads, 1 + reads // MOST_STARTS):
         for count in 1, 6, FOR_GOOD:
             attempt(first, count)

@@ -71,6 +71,15 @@ def test_more_data_gets_a_larger_share_of_the_same_limit():
     assert after.disk_limit == before.disk_limit and after.data_bytes > 100 * before.data_bytes
 
 
+def test_a_longer_run_takes_no_room_from_the_data_that_is_held():
+    run = replace(founded(dataset=replace(DATASET, batches=10**4), data_bytes=(held := 20_480_000)), steps=2)
+    run = replace(run, calibration=replace(run.calibration, floats=10**6, trainable=10**6))
+    longer = changed(run, steps=1000)
+    before = with_disk_limit(Settings(), run, least_disk(longer, Settings()) + held)
+    assert reshared(before, longer).data_bytes < before.data_bytes == held
+    assert reshared(before, longer, held).data_bytes == held
+
+
 def test_an_organizer_cannot_understate_a_scripts_files():
     run = founded(shards=shards(0, 1), data_bytes=8192, folder_bytes=8192)
     vast = changed(run, data=Data(0, shards(1, 2000), None, 8192, 0, 8192, 1.0))

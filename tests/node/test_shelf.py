@@ -130,8 +130,10 @@ def test_a_file_that_the_task_must_have_displaces_no_last_copy(source, tmp_path)
     assert shelf.path(spec.shards[1]).exists() and shelf.serve(spec.shards[0])
 
 
-def test_data_that_a_damaged_ledger_does_not_name_yet_is_kept(source, tmp_path):
+@pytest.mark.parametrize("was_named_earlier", [False, True])
+def test_data_that_a_damaged_ledger_does_not_name_yet_is_kept(source, tmp_path, was_named_earlier):
     shelf = Shelf(tmp_path / "source", lambda _: None, 1, TaskSpec("any"))
+    shelf.share([source[0]] * was_named_earlier, 1)
     shelf.knows_all_data = False
     assert shelf.perform(ListData()) == set(source[0].shard_names)
 

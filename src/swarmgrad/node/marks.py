@@ -29,7 +29,7 @@ from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import DiskError, Invalid, UserError
 from swarmgrad.node.compute.history import WAL_RECORD, is_of_another_run, remember
 from swarmgrad.node.home import Home
-from swarmgrad.node.sectors import has_bad_sector, read_despite_errors, read_whole
+from swarmgrad.node.sectors import read_despite_errors, read_or_ask_for_repair, read_whole
 from swarmgrad.node.storage.files import disk_errors, sync, sync_directory, write_durably
 from swarmgrad.node.storage.mounts import IN_MEMORY, file_system
 from swarmgrad.node.storage.store import DATABASE, Store
@@ -132,10 +132,10 @@ class Marks:
         self._write_outer()
 
     @disk_errors()
-    def last_vote(self) -> Vote | None:
+    def last_vote(self, read: Callable[[Path], bytes] = read_despite_errors) -> Vote | None:
         """By the inner mark, if that is sound and is this key's."""
         with suppress(FileNotFoundError, struct.error):
-            mark = read_despite_errors(self._home.path / INNER)
+            mark = read(self._home.path / INNER)
             vote = Vote(*_POSITION.unpack_from(mark))
             return vote if mark == self._inner(vote) else None
         return None
@@ -177,7 +177,7 @@ class Marks:
         record = WalRecord(0)
         with suppress(Invalid):
             record = parse(_RECORD, store.get(WAL_RECORD) or encode(record))
-        inner, self._vote = self.last_vote(), Vote.of(record)
+        inner, self._vote = self.last_vote(read_or_ask_for_repair), Vote.of(record)
         if inner is None and is_of_another_run(store, self._run_id, verifier):
             raise UserError(
                 f"{self._home.run_file} is damaged, or is not this ledger's: copy another member's"
@@ -186,10 +186,6 @@ class Marks:
         if inner is None or self._vote < max(inner, outer.vote if outer else inner):
             # On disk, since a reboot would take the outer mark's evidence away.
             store.put(WAL_RECORD, encode(replace(record, doubt=ANY_HEIGHT)))
-        if inner is None:
-            with suppress(OSError):  # A bad sector cannot be rewritten in part.
-                if has_bad_sector(path := self._home.path / INNER):
-                    path.unlink()
         if outer:
             # Resuming must not lower it, or the same backup would pass if it were restored again.
             self._vote = max(self._vote, outer.vote)

@@ -47,6 +47,13 @@ def read_whole(path: Path) -> bytes:
         return path.read_bytes()
 
 
+def read_or_ask_for_repair(path: Path) -> bytes:
+    try:
+        return read_whole(path)
+    except DiskError as error:
+        raise Unreadable(path) from error
+
+
 class _Forgiving(io.FileIO):
     zeroed = 0
     """So many bytes could not be read."""

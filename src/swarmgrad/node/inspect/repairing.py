@@ -7,7 +7,8 @@ from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import earlier_runs, fault_of_shard, held_shards
 from swarmgrad.node.inspect.offline import stored_run
-from swarmgrad.node.sectors import Fault
+from swarmgrad.node.marks import INNER
+from swarmgrad.node.sectors import Fault, has_bad_sector
 from swarmgrad.node.storage.packs import Packs
 from swarmgrad.node.storage.records import cast_suspicion
 from swarmgrad.node.storage.rescue import rescue_if_damaged
@@ -30,11 +31,14 @@ def repair(home: Home) -> list[str]:
         for path in home.path.glob(f"{EARLIER}/*/{home.shards.name}/[0-9a-f]*"):
             if not path.suffix and fault_of_shard(path) is Fault.DAMAGED:
                 path.replace(path.with_suffix(".damaged"))
+        if (mark := home.path / INNER).exists() and has_bad_sector(mark):
+            mark.replace(f"{mark}.damaged")  # A bad sector cannot be rewritten in part.
+            faults[mark] = Fault.UNREADABLE
         home.packs.mkdir(exist_ok=True)
         cast_suspicion(database)
         for folder in home, *earlier_runs(home):
             faults |= Packs(folder.packs, readonly=False).repair()
         with closing(EventLog(home.events_file)) as log:
             log.write("repaired", {"files": len(faults)})
-    found = [f"{path} {fault}, and is kept until a good copy comes" for path, fault in faults.items()]
+    found = [f"{path} {fault}" for path, fault in faults.items()]
     return [f"{database} was damaged, and its sound blocks were copied to a new one"] * rescued + found

@@ -11,7 +11,7 @@ from msgspec import Struct
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
-from swarmgrad.node.sectors import read_despite_errors
+from swarmgrad.node.sectors import read_whole
 from swarmgrad.node.setup.invitations import Secret, new_secret
 from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.storage.mounts import require_local
@@ -58,7 +58,7 @@ class Register(Struct, forbid_unknown_fields=True, omit_defaults=True):
 
 def read_register(home: Home) -> Register:
     try:
-        return msgspec.json.decode(read_despite_errors(home.path / FILE), type=Register)
+        return msgspec.json.decode(read_whole(home.path / FILE), type=Register)
     except FileNotFoundError:
         return Register()
     except msgspec.DecodeError as error:

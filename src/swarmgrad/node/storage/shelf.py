@@ -83,7 +83,7 @@ class Shelf:
         self.starting = request is not None
         """Until the machine has been tested. Whatever the task reads meanwhile is for that."""
         self.knows_all_data = True
-        """False while the ledger stops at a damaged block. A strange file may then be of later data."""
+        """False while the ledger stops at a damaged block. Any file may then be of the present data."""
         self._basic: set[bytes] = set()
         """What the task read while it was being built, and will read again after a restart."""
         self._building = False
@@ -410,8 +410,9 @@ class Shelf:
 
     def _expendable(self, newcomer: bytes) -> Iterator[list[bytes]]:
         """What may make way for a new file, in groups. None can be the last copy of a shard in use."""
-        known = (name for name in self._files if self.knows_all_data or self._is_shared(name))
-        others = [name for name in known if name not in self._present]
+        if not self.knows_all_data:
+            return
+        others = [name for name in self._files if name not in self._present]
         earlier = [name for name in others if self._is_earlier(name) and not self._is_vital(name)]
         # Another run's files go first. A trial may yet need the held-out files of the last data.
         files = {name: None for name in earlier if self._is_shared(name) and not merkle.part_named(name)}
