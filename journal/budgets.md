@@ -57,6 +57,20 @@ These are simulated seconds for a step, from one seeded run each. Headers take t
 
 In none of these did an honest statement or letter exceed the first allowance. With 30 members behind one relay and 14 steps a second, 13% went behind the step, none was dropped, and steps took as long as before. No swarm of 1,800 was run: its figures come from `tests/protocol/test_budget.py`, which drives the budgets alone.
 
+## What floods still cost
+
+These are single runs of seven real peers, one of which lies.
+
+| Flood | Uplinks | Share of the calm steps |
+|---|---|--:|
+| `junk-mail`, `stuff` and `pester` | loopback | 84%, 96% and 72% |
+| Parcels of 100 kB to six open ports | capped at 20 Mbit/s | 98% |
+| Parcels with blobs of 500 kB to six open ports | capped at 20 Mbit/s | 55% |
+| The same blobs to the only open port | 20 Mbit/s, unknown to the peer | 57% |
+| Parcels of 20 kB to the only open port | 20 Mbit/s, unknown to the peer | 44% |
+
+A peer that does not know its uplink's rate cannot keep the background out of the kernel's queue. In the last two rows the lines had no delay, and the gauge watches only distant links.
+
 ## What remains
 
 Tallies are bounded by counts and not by bytes. By arithmetic, 270 liars can make a leader hold about 160 MB of sums on true messages until its next block, and a crew about 45 MB of shares until its next try.
