@@ -67,33 +67,32 @@ class Inquiry:
         self.place = place
 
     def outcome(self, job: Job) -> Vector | TaskFailed | Unable:
-        began, spare = (
-            time.monotonic(),
-            max(QUICK_SECONDS, SPARE_SHARE * len(job.batches) * self.batch_seconds),
-        )
+        began, self.place = time.monotonic(), None
+        result = _once(job.whole)
+        seconds, count = time.monotonic() - began, len(job.batches)
+        if isinstance(result, Failure):
+            is_quick = seconds <= max(QUICK_SECONDS, SPARE_SHARE * count * self.batch_seconds)
+            return self._after(job, result, is_quick=is_quick)
+        self.batch_seconds, self._doubtful = seconds / count, ()
+        return result
 
-        def whole() -> Vector:
-            self.place, start = None, time.monotonic()
-            gradient = job.whole()
-            if is_finite(gradient):
-                self.batch_seconds, self._doubtful = (time.monotonic() - start) / len(job.batches), ()
-            return gradient
-
-        if not isinstance(result := _once(whole), Failure):
-            return result
-        place, is_quick, was_by_machine = self.place, time.monotonic() - began <= spare, result.by_machine
-        if was_by_machine:
+    def _after(self, job: Job, first: Failure, *, is_quick: bool) -> Vector | TaskFailed | Unable:
+        place, is_short = self.place, False
+        if first.by_machine:
             gc.collect()
-            if isinstance(_once(job.like_a_batch), Failure):
-                if isinstance(result := attempt(whole), Failure) and result.by_machine:
-                    return Unable(result.reason)
-                place, is_quick = self.place, False
-        if is_quick:  # One error may be chance.
-            result, place = _once(whole), self.place
-            if isinstance(result, Failure) and result.by_machine and not was_by_machine:
-                return Unable(result.reason)
+            is_short = isinstance(_once(job.like_a_batch), Failure)
+        if not (is_short or is_quick):
+            return self._blame(job, first, place, has_time=False)
+        self.place = None
+        # One error may be chance, and a machine that is short of memory for any batch may get some.
+        result = attempt(job.whole) if is_short else _once(job.whole)
         if not isinstance(result, Failure):
             return result
+        if result.by_machine and (is_short or not first.by_machine):
+            return Unable(result.reason)
+        return self._blame(job, result, self.place, has_time=is_quick)
+
+    def _blame(self, job: Job, result: Failure, place: int | None, *, has_time: bool) -> TaskFailed | Unable:
         found = _faults(job.batches, place, result)
         if result.by_machine:
             return Unable(result.reason, list(found))
@@ -102,7 +101,7 @@ class Inquiry:
         places = list(found or range(len(job.batches)))
         if len(places) < len(job.batches):
             self._doubtful = ()
-        elif is_quick or self._doubtful not in ((), job.positions) or not self.batch_seconds:
+        elif has_time or self._doubtful not in ((), job.positions) or not self.batch_seconds:
             _require_any_to_work(job.proven, result, job.step)
             self._doubtful = ()
         else:
