@@ -186,3 +186,13 @@ def test_an_amendment_a_successor_and_a_fresh_run_agree(desk, any_rounds, kind):
     assert fresh["steps"] > first.steps and settings_of(desk.amended(longer)) == fresh
     desk.cli("init", desk.file, "--from", desk.home.path)
     assert settings_of(desk.home.run()) == fresh
+
+
+@pytest.mark.parametrize("name", ["adam", "sgd"])
+def test_the_decay_of_adamw_becomes_no_penalty_unless_the_run_began_with_it(desk, name):
+    text = f'steps = 100\n{RECORDS}[optimizer]\nname = "{name}"\n'
+    run = desk.found(text)
+    assert run.optimizer.weight_decay == desk.amended(text).optimizer.weight_decay == 0
+    stored = replace(run, optimizer=replace(run.optimizer, weight_decay=0.01))
+    assert desk.charter(text, stored).optimizer.weight_decay == 0.01
+    assert desk.charter(f"{text}weight_decay = 0.2", run).optimizer.weight_decay == 0.2

@@ -41,6 +41,27 @@ def overridden(
     return spec
 
 
+def without_foreign_decay(
+    usual: OptimizerSpec, name: object, earlier: OptimizerSpec | None, *, script: bool, place: str
+) -> OptimizerSpec:
+    """For a file that names no weight decay. Adam and SGD would add AdamW's to the gradient, and drown that.
+
+    A run that has had such a decay from its start keeps it.
+    """
+    is_foreign = name in ("adam", "sgd") and usual.name in ("adamw", "muon") and _all_decays(usual)
+    if not is_foreign or (earlier and _all_decays(earlier) >= _all_decays(usual)):
+        return usual
+    if script:
+        raise UserError(
+            f"{place}: {name} would read the script's weight decay otherwise: give `weight_decay`"
+        )
+    return replace(usual, weight_decay=0.0)
+
+
+def _all_decays(spec: OptimizerSpec) -> set[float]:
+    return {spec.weight_decay, *(group.weight_decay or 0.0 for group in spec.groups)} - {0.0}
+
+
 def _for_all_groups(
     spec: OptimizerSpec, usual: OptimizerSpec, given: Mapping[str, Any], *, one_schedule: bool
 ) -> OptimizerSpec:
