@@ -54,6 +54,7 @@ WRITTEN_WHOLE = {
     "node/breaks": "_count",
     "node/home": "mark_running report_trouble save_key save_run save_settings",
     "node/marks": "check_room _prove forfeit retire _write_inner _write_outers _write_outer _sweep",
+    "node/inspect/inventory": "take",
     "node/net/answered": "__init__",
     "node/net/backoff": "save",
     "node/setup/invitations": "draw_code",

@@ -11,7 +11,9 @@ from swarmgrad.node.compute.history import SNAPSHOT
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect import verification
 from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.repairing import repair
 from swarmgrad.node.storage.store import Store
+from swarmgrad.node.succession import founding
 from swarmgrad.protocol.types.canonical import canonical
 
 
@@ -43,6 +45,49 @@ def test_verify_checks_the_earlier_runs(home, cli, collective):
     assert "record 5" in cli("verify", home, fails=True)
     (earlier / "ledger.sqlite").unlink()
     assert "holds no ledger" in cli("verify", home, fails=True)
+
+
+@pytest.mark.parametrize("lost", ["aggregate.5.*", "aggregate.12.*"])
+def test_verify_names_a_step_that_an_earlier_run_has_lost_until_it_is_given_up(home, cli, lost):
+    (earlier,) = home.glob("earlier/*")
+    for path in earlier.glob(f"packs/{lost}"):
+        path.unlink()
+    for folder in home, earlier:
+        assert f"aggregate of step {lost.split('.')[1]} is missing" in cli("verify", folder, fails=True)
+    repair(Home(home))
+    assert "No fault found" in cli("verify", home)
+
+
+def test_an_earlier_run_is_not_held_to_steps_that_its_peer_never_had(collective, cli):
+    collective.found(steps=12)
+    peer = collective.join("organizer")
+    assert peer.wait() == 0
+    for path in peer.home.glob("packs/aggregate.3.*"):
+        path.unlink()
+    repair(Home(peer.home))
+    (more := collective.folder / "more.toml").write_text('name = "test"\nsteps = 30\n')
+    cli("init", more, "--from", peer.home, "--at-step", 2)
+    assert "No fault found" in cli("verify", *peer.home.glob("earlier/*"))
+
+
+@pytest.mark.parametrize("array", [None, 0, 1], ids=["sound", "parameters", "moments"])
+def test_verify_joins_a_successor_to_the_model_of_its_source(collective, cli, monkeypatch, array):
+    collective.found(steps=12)
+    peer = collective.join("organizer")
+    assert peer.wait() == 0
+    (more := collective.folder / "more.toml").write_text('name = "test"\nsteps = 30\n')
+    true = founding._model_to_start_from
+
+    def changed(*arguments, **options):
+        model = true(*arguments, **options)
+        if array is not None:
+            model.arrays[array][0] += 0.25
+        return model
+
+    monkeypatch.setattr(founding, "_model_to_start_from", changed)
+    cli("init", more, "--from", peer.home)
+    said = cli("verify", peer.home, fails=array is not None)
+    assert ("begins with step 12" if array is None else "does not begin with step 12") in said
 
 
 def test_verify_sees_an_earlier_ledger_that_was_cut_with_its_votes_and_the_log(home, cli):

@@ -18,3 +18,13 @@ def test_a_step_before_the_migration_has_the_hash_that_its_release_logged(releas
     assert main(["export", str(home.path), str(target), "--step", "3"]) == 0
     with safe_open(target, "numpy") as file:
         assert file.metadata()["state_hash"] == logged[3]
+
+
+@pytest.mark.parametrize("release", [3, 4, 5, 6])
+def test_verify_fails_an_unmigrated_folder_that_has_lost_its_last_steps(released, capsys):
+    home = Home(released / "text/peers/0")
+    last = max(event["step"] for event in Tail(home.events_file).read() if event["event"] == "applied")
+    for path in [*home.packs.glob(f"aggregate.{last}.*"), *home.packs.glob(f"checkpoint.{last}.*")]:
+        path.unlink()
+    assert main(["verify", str(home.path)]) == 1
+    assert f"had taken step {last}" in capsys.readouterr().err

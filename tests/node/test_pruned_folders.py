@@ -17,7 +17,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.lab.attacks import parts_for
 from swarmgrad.lab.local.chronicle import UNKNOWN, Chronicler, read_chronicle
 from swarmgrad.lab.records import Records
-from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.lab.simulator import Profile, Simulation, simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node.compute import bases, horizon, librarian
 from swarmgrad.node.compute.history import SNAPSHOT, History, remember
@@ -33,8 +33,9 @@ from swarmgrad.node.setup import ledger_size
 from swarmgrad.node.storage import records
 from swarmgrad.node.storage.records import cast_suspicion
 from swarmgrad.node.storage.store import DATABASE, EARLIER, Store
-from swarmgrad.protocol.rules import steps
-from swarmgrad.protocol.types.run import Rules
+from swarmgrad.protocol.rules import ledger, steps
+from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.run import Origin, Rules
 
 from ..promises.checker.power import Power
 from .keepers import keeper_without_room
@@ -45,17 +46,21 @@ KEPT_STEPS = 32
 
 
 class OnDisk(Simulation):
-    """Its first host has a real store."""
+    """One of its hosts has a real store."""
 
-    def __init__(self, home, profiles, **more):
+    keeper = 0
+
+    def __init__(self, home, profiles, true_id=True, **more):
         self.home = home
-        super().__init__(profiles, seed=1, steps=STEPS, rules=Rules(checkpoint_steps=8), true_id=True, **more)
+        super().__init__(
+            profiles, seed=1, steps=STEPS, rules=Rules(checkpoint_steps=8), true_id=true_id, **more
+        )
         home.save_run(self.run.encode())
         self.chronicler = Chronicler.for_run(home)
 
     def _add(self, profile):
         host = super()._add(profile)
-        host.store = host.store if host.number else Store(self.home.path)
+        host.store = Store(self.home.path) if host.number == self.keeper else host.store
         return host
 
 
@@ -117,6 +122,40 @@ def test_verify_says_what_is_pruned_and_checks_an_old_ban(swarm, home, capsys):
     assert (
         "has pruned" in said and f"Peer {LIAR} was banned in block {report.bans[0].height}: checked" in said
     )
+
+
+def test_verify_ties_a_pruned_folder_to_the_founders(home, capsys):
+    assert not main(["verify", str(home.path)])
+    assert capsys.readouterr().out.endswith("No fault found.\n")
+
+
+def test_verify_does_not_pass_a_pruned_ledger_that_no_member_has_signed(tmp_path, capsys):
+    """A stranger has put itself on the roll of a run of one, and has trained alone."""
+    genesis, home = ledger.genesis, Home(tmp_path)
+
+    def with_the_stranger(run, run_id, verifier):
+        view = genesis(replace(run, origin=Origin(run_id, 0, former=(0,))), run_id, verifier)
+        return View(run, view.domain, verifier, view.state, run_id)
+
+    forged = Simulation([Profile(), Profile()], seed=1, steps=STEPS, rules=Rules(checkpoint_steps=8)).run
+    true = replace(forged, founders=forged.founders[:1]).encode()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(horizon, "RECENT_BLOCKS", 8)
+        patch.setattr(steps, "oldest_needed", lambda _, step: step - KEPT_STEPS)
+        patch.setattr(ledger, "genesis", with_the_stranger)
+        patch.setattr(simulation, "seeded_id", lambda _: Blob.of(true).digest)
+        patch.setattr(OnDisk, "keeper", 1)
+        swarm = OnDisk(home, [Profile(), Profile()], true_id=False)
+        swarm.crash(swarm.hosts[0])
+        assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[1]) == STEPS, 600)
+        swarm.wait(2)
+    swarm.hosts[1].store.close()
+    home.save_run(true)
+    with closing(EventLog(home.events_file)) as log:
+        log.write("started", {})
+    assert not main(["verify", str(home.path)])
+    said = capsys.readouterr().out
+    assert "No fault found" not in said and f"whether step {STEPS} has the state hash" in said
 
 
 @pytest.mark.parametrize("which", ["kept", "first", "later"])

@@ -7,9 +7,16 @@ from itertools import groupby
 from swarmgrad.cli.options import add_folder
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.bans import Ban
-from swarmgrad.node.inspect.holdings import check_earlier_steps
+from swarmgrad.node.inspect.holdings import check_earlier_steps, earlier_runs
 from swarmgrad.node.inspect.verification import Report, verify
-from swarmgrad.node.migration.procedure import Checked, check_old_ledgers, needs_migration, verify_unmigrated
+from swarmgrad.node.migration.procedure import (
+    Checked,
+    check_old_ledgers,
+    needs_migration,
+    open_source,
+    verify_unmigrated,
+)
+from swarmgrad.node.succession.descent import Handover, check_descent
 from swarmgrad.protocol.types.jobs import Plan
 from swarmgrad.protocol.types.run import FORMAT
 from swarmgrad.terminal import say
@@ -25,6 +32,7 @@ def run(arguments: Namespace) -> None:
     report, earlier = verify_unmigrated(home) if is_old else verify(home), check_old_ledgers(home)
     earlier += [Checked(FORMAT, old.steps, old.blocks) for old in report.earlier]
     check_earlier_steps(home, [old.steps for old in earlier])
+    handovers = check_descent(home, open_source)
     say(f"Run {report.name!r} ({report.run_id.hex()[:12]})")
     ruled = len(report.ruled)
     if is_old:
@@ -36,6 +44,10 @@ def run(arguments: Namespace) -> None:
         _say_what_is_pruned(report)
     for format_, steps, blocks in earlier:
         say(f"Checked the certificates of {blocks} earlier blocks of format {format_}, with {steps} steps.")
+    for folder in earlier_runs(home):
+        say(f"Did not recompute the steps in {folder.path}: give that path to do so.")
+    for handover in handovers:
+        _say_handover(handover)
     say(f"Checked every byte of {report.files} packs and data shards.")
     if report.replayed:
         say(f"Recomputed the state hashes of steps {_ranges(report.replayed)}.")
@@ -48,7 +60,28 @@ def run(arguments: Namespace) -> None:
         say(f"Peer {ban.peer} was banned in block {ban.height}: {_grounds(ban)}.")
     for peer, height in sorted(report.unseen_bans.items()):
         say(f"Peer {peer} was banned in block {height}: this peer never held that block.")
-    say("No fault found.")
+    _conclude([report, *report.earlier])
+
+
+def _conclude(reports: list[Report]) -> None:
+    unanchored = [(report.run_id, *report.unanchored) for report in reports if report.unanchored]
+    for run_id, step, state_hash in unanchored:
+        say(
+            f"Nothing in this folder shows that its blocks are those of run {run_id.hex()[:12]}, since the "
+            f"signatures that lead from the founders to its members are pruned. Ask a member whom you trust "
+            f"whether step {step} has the state hash {state_hash.hex()}."
+        )
+    say("The folder is consistent, but could be anybody's work." if unanchored else "No fault found.")
+
+
+def _say_handover(handover: Handover) -> None:
+    origin = handover.origin
+    claim = (
+        f"run {handover.run_id.hex()[:12]} begins with step {origin.step} of run {origin.run_id.hex()[:12]}"
+    )
+    say(
+        f"Checked that {claim}." if handover.is_checked else f"Did not check that {claim}, which is not here."
+    )
 
 
 def _say_what_is_pruned(report: Report) -> None:

@@ -5,6 +5,7 @@ from contextlib import closing
 from swarmgrad.node.compute.history import mark_lost
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect import inventory
 from swarmgrad.node.inspect.holdings import earlier_runs, fault_of_shard, held_shards
 from swarmgrad.node.inspect.offline import stored_run
 from swarmgrad.node.marks import INNER
@@ -38,6 +39,8 @@ def repair(home: Home) -> list[str]:
         cast_suspicion(database)
         for folder in home, *earlier_runs(home):
             faults |= Packs(folder.packs, readonly=False).repair()
+        for folder in earlier_runs(home):
+            inventory.take(folder)
         with closing(EventLog(home.events_file)) as log:
             log.write("repaired", {"files": len(faults)})
     found = [f"{path} {fault}" for path, fault in faults.items()]

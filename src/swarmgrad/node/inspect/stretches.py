@@ -2,19 +2,23 @@
 
 from bisect import bisect_left
 from collections.abc import Iterator
+from contextlib import suppress
+from itertools import islice
 
 from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
+from swarmgrad.node.compute import bases, handovers
 from swarmgrad.node.compute.history import commits, sound_blocks
 from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.quorums import quorum
-from swarmgrad.protocol.rules import evidence
+from swarmgrad.protocol.rules import evidence, snapshots
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import Block, decode_block
 from swarmgrad.protocol.types.commits import Commit, Phase
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.sync_messages import MAX_COMMITS, Base
 
 
 def held(store: Store, last: int) -> Iterator[tuple[int, Commit]]:
@@ -44,6 +48,25 @@ def check_signed(latest: View, height: int, commit: Commit, parent: Commit | Non
     voters = set(bitmap.unpack(block.certifiers))
     require(len(voters.intersection(signers)) >= quorum(len(voters)), "too few votes")
     return block
+
+
+def descends_from_founders(store: Store, genesis: View) -> bool:
+    """Whether signatures lead from the run file's members to the unbroken ledger, as for a returning member.
+
+    A stored state names its own members, and its block names its own voters, so they prove nothing alone.
+    """
+    trust, links = snapshots.trust_in(genesis), handovers.read(store)
+    for height in bases.heights(store):
+        with suppress(Invalid):
+            page = tuple(islice(commits(store, height), MAX_COMMITS))
+            require(page, "a state without its block")
+            view = snapshots.proved(
+                genesis, trust, Base(page, handovers=links), bases.unchecked(store, height)
+            )
+            if height >= store.first():
+                return True
+            trust = snapshots.trust_in(view)
+    return False
 
 
 def check_old_ban(store: Store, latest: View, peer: PeerId, height: int) -> bool:

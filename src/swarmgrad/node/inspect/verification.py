@@ -11,7 +11,7 @@ from swarmgrad.node.compute.checkpoints import Checkpoint, Cutter
 from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD
 from swarmgrad.node.events import lost_until
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect import holdings, stretches
+from swarmgrad.node.inspect import holdings, inventory, stretches
 from swarmgrad.node.inspect.bans import Ban, Dispute, recompute
 from swarmgrad.node.inspect.offline import TRIES, Reader, hashed_step
 from swarmgrad.node.storage.numbers import ENDED, read_number
@@ -52,6 +52,8 @@ class Report:
     """By peer, the height of each ban whose blocks the folder never had."""
     earlier: list["Report"] = field(default_factory=list)
     """On the ledger of each earlier run of today's format."""
+    unanchored: tuple[int, bytes] | None = None
+    """The last published step and hash, if no signatures lead from the run's founders to this ledger."""
     obstacle: str = ""
     """Why the initial parameters could not be computed here."""
 
@@ -77,6 +79,8 @@ def verify(home: Home) -> Report:
 
 def with_earlier_runs(home: Home, report: Report) -> Report:
     """Check the runs that the folder keeps, and add them to the report on its own run."""
+    if inventory.is_kept(home):
+        inventory.check(home)
     for folder in holdings.earlier_runs(home):
         try:
             report.files += _check_earlier(folder, home, report)
@@ -93,6 +97,7 @@ def _check_earlier(folder: Home, home: Home, report: Report) -> int:
         with closing(Records(folder.path / DATABASE, readonly=True)) as records:
             last = records.height()
         require(ended <= last, f"the ledger ends at block {last}, but had reached block {ended}")
+    inventory.check(folder)
     if format_of(bytes(blob.data)) != FORMAT:
         return check_packs(folder.packs)
     with closing(Reader(folder, home.shards)) as reader:
@@ -155,6 +160,8 @@ class _Verification:
         require(view.state.height == report.blocks, "the ledger has lost the state that it began with")
         self._add_old_bans(view)
         report.steps = view.step
+        if store.first() > 1 and not stretches.descends_from_founders(store, genesis):
+            report.unanchored = max(self._hashes.items())
         return view
 
     def _check_members(self, view: View) -> None:
@@ -213,7 +220,7 @@ class _Verification:
                 )
         path = self._reader.home.events_file
         last = self._step_at.get(lost_until(path), 0) - 1 if path.exists() else hashed_step(view)
-        unlogged = range(self._run.start + 1, last + 1)
+        unlogged = () if inventory.is_kept(self._reader.home) else range(self._run.start + 1, last + 1)
         self._duty = holdings.duty_of(
             self._log, lambda height: self._step_at.get(height, -1), unlogged, self._rotated
         )

@@ -7,14 +7,14 @@ from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
-from swarmgrad.errors import UserError
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.amending.consent import as_accepted
 from swarmgrad.node.formats.folder import OldFolder
 from swarmgrad.node.formats.format3 import folder as format3
 from swarmgrad.node.formats.format4 import folder as format4
 from swarmgrad.node.formats.format6 import folder as format6
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.holdings import check_files
+from swarmgrad.node.inspect.holdings import check_files, duty_of, milestones
 from swarmgrad.node.inspect.offline import refuse_unfinished_swap
 from swarmgrad.node.inspect.verification import Report, with_earlier_runs
 from swarmgrad.node.migration.from_format3 import Format3
@@ -198,6 +198,13 @@ def verify_unmigrated(home: Home) -> Report:
                 steps, report.obstacle = [], str(error)
             report.replayed += steps[1:]
             reached = max([reached, *steps])
+        # Those formats do not all record what was pruned, but none prunes after its last checkpoint.
+        taken = duty_of(milestones(home), lambda _: -1).aggregates
+        lost = sorted(step for step in taken if reached < step <= old.steps)
+        if lost and not report.obstacle:
+            raise Invalid(
+                f"this peer had taken step {lost[-1]}, but its packs reach only step {max(reached, 0)}"
+            )
     return with_earlier_runs(home, report)
 
 

@@ -373,6 +373,12 @@ def _outlasting_read_errors() -> Iterator[None]:
             raise
 
 
+def numbers_in(directory: Path, kind: str) -> set[int]:
+    """Of the packs of one kind, by their names alone."""
+    names = (_NAME.fullmatch(path.name) for path in directory.glob(f"{kind}.*"))
+    return {int(name[2]) for name in names if name}
+
+
 def check_packs(directory: Path) -> int:
     """Hash each file by itself, since `Packs.read` hides a damaged copy behind a sound one. Counts them."""
     count = 0

@@ -104,14 +104,18 @@ def _own_origin(run: Run, origin: Origin, source: Source) -> Origin:
     return own
 
 
-def _checked_model(run: Run, origin: Origin, own: FirstModel | None) -> Sequence[Blob]:
-    """The run's first checkpoint, made from the member's own model. Without one it is empty."""
-    if own is None:
-        return ()
+def starts_with(run: Run, origin: Origin, own: FirstModel) -> Sequence[Blob]:
+    """The run's first checkpoint if it is this model, and otherwise nothing."""
     parameters, *moments = own.arrays
     blobs = checkpoints.initial(parameters, run.start, moments)
     stated = run.checkpoint, run.calibration.initial_digest, origin.radii or own.radii
-    if stated != (blobs[0].digest, vector_digest(parameters), own.radii):
+    return blobs if stated == (blobs[0].digest, vector_digest(parameters), own.radii) else ()
+
+
+def _checked_model(run: Run, origin: Origin, own: FirstModel | None) -> Sequence[Blob]:
+    """The run's first checkpoint, made from the member's own model. Without one it is empty."""
+    blobs = starts_with(run, origin, own) if own else ()
+    if own and not blobs:
         raise UserError(f"that run has another model at step {run.start} than this peer: do not follow it")
     return blobs
 

@@ -20,6 +20,7 @@ from swarmgrad.crypto.merkle import part_named
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.events import EventLog
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect import inventory
 from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.key_repair import mend_key
 from swarmgrad.node.marks import Marks
@@ -128,6 +129,7 @@ def install(home: Home, source: Home) -> None:
         # Closing a database folds its log into it, which frees most of its room.
         with suppress(Invalid, OSError), closing(Records(database, readonly=False)) as records:
             write_number(database, ENDED, records.height())
+    inventory.take(home)
     coming = Marks(home, source.run_blob().digest)
     _set_proof_aside(home)
     source.path.rename(home.path / READY)
