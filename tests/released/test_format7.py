@@ -61,3 +61,11 @@ def test_a_successor_of_format_7_trains_on_in_a_further_one(unpack, tmp_path):
     with closing(Reader(Home(home))) as reader:
         assert (reader.run.start, reader.latest().model.step) == (said["step"], said["step"] + 4)
     assert main(["verify", str(home)]) == 0
+
+
+def test_a_ledger_is_read_from_the_founded_run_again_after_its_amendments_are_known(unpack):
+    (home,) = unpack("larger_steps", "format7")
+    with closing(Reader(Home(home))) as reader:
+        first = reader.genesis()
+        assert reader.view().rules.workload != first.rules.workload
+        assert reader.genesis().run == first.run

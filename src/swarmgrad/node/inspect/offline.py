@@ -108,7 +108,7 @@ class Reader:
             not is_of_another_run(self.store, self.run_id, Verifier()),
             f"{self.home.run_file} is not the run file that the ledger began with",
         )
-        return ledger.genesis(self.run, self.run_id, Verifier())
+        return ledger.genesis(self.run.founded, self.run_id, Verifier())
 
     def view(self) -> View:
         try:
