@@ -9,7 +9,7 @@
 | `leave` | its last step, unless more members than may be hostile have said that they hold it or a quorum has stored a later one, and each needed shard for which nobody has given a receipt |
 | A stop | the same, but only where a member that stays is linked and is seen to lack them. The folder is kept, and otherwise the last peer of every shutdown would fail |
 | A break | nothing, since the peer returns by itself |
-| An archive at the run's end | the blocks, steps and shards that a survey of its disk finds missing |
+| An archive at the run's end, or at `--steps` | the blocks, steps and shards that a survey of its disk finds missing |
 
 ## Evidence for data
 
@@ -20,7 +20,7 @@
 | A new message with a list of shards | 0.5.0 hangs up on a message that it does not know. A cached list would also vouch for a shard that has rotted since |
 | **A receipt for each shard** | It is an ordinary blob, `held:` and the name, which a member serves only after reading and checking the shard. It takes no new message, and 0.5.0 answers that it lacks the blob |
 
-A receipt is a word and no proof. A proof would gain nothing, since a liar can fetch the shard, prove it and delete it. Where the run allows for liars, a source or an archive therefore stays while members copy any shard that has fewer than two or three receipts.
+A receipt is a word and no proof. A proof would gain nothing, since a liar can fetch the shard, prove it and delete it. Where the run allows for liars, a source, an archive or a member that leaves for good therefore stays while members copy any shard that has fewer than two or three receipts.
 
 A member that is leaving for good gives no receipts, and its word on steps does not count once the ledger lists it as gone. So two leavers never rely on each other. After the run's end no block takes a notice, and such a member reports no step instead.
 

@@ -13,4 +13,6 @@
 
 **Fix.** A leaver [collects receipts](../evidence-before-a-stop.md) for the present and the pending data, asks members with room to take the rest, and stays while that gains. It names what is left, and exits with an error. An archive fetches new data as soon as its amendment has passed. `status` hashes the shards, for at most two seconds. That entry has the costs.
 
+**Limit.** One member's receipt settles a shard, and that member may be a liar. No evidence can show that a member will keep a file, and most runs lack the room for more copies than there are liars. `test_no_shard_is_lost_although_the_only_member_with_room_is_a_liar` is expected to fail.
+
 **Test.** `test_no_history_of_leaves_loses_a_shard_with_a_folder_that_may_be_deleted` and the tests after it in `tests/faults/test_debts.py`, and `tests/cli/test_debts.py`.

@@ -1,6 +1,7 @@
 """A peer stops in silence only on evidence that it owes nothing. Otherwise it names what is left undone."""
 
 import random
+import shutil
 from dataclasses import replace
 from pathlib import Path
 
@@ -81,6 +82,16 @@ def test_the_last_member_with_the_model_does_not_leave_it_to_an_heir_that_lacks_
     release()
     assert leave(swarm, second) == ""
     swarm.advance(3, [heir])
+
+
+@pytest.mark.parametrize(("peers", "dialable", "leaver"), [(14, 1, 13), (14, 2, 1), (25, 2, 24), (25, 9, 0)])
+def test_a_leave_succeeds_in_a_pause_although_few_members_can_be_dialled(peers, dialable, leaver):
+    swarm = WatchedSwarm(peers, hidden=range(dialable, peers), floats=4096, gradient=1)
+    swarm.advance(2)
+    swarm.propose(then="pause")
+    swarm.expect(lambda: swarm.view.paused)
+    swarm.leave([host := swarm.hosts[leaver]], 60)
+    assert leave(swarm, host) == ""
 
 
 def test_a_founder_does_not_leave_before_anybody_has_the_first_model():
@@ -204,6 +215,28 @@ def test_a_damaged_copy_does_not_count(start, monkeypatch, damaged, gives_receip
         spoil(swarm.folder_of(keeper) / min(swarm.names))
     said = leave(swarm, source)
     assert "a sound copy of 1 of its shards" in said if damaged else said == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member may delete what it has shown")
+def test_no_shard_is_lost_although_the_only_member_with_room_is_a_liar(start):
+    swarm = start([1.1, 0.03])
+    source, liar, honest = swarm.hosts
+    if not swarm.trains(5):
+        pytest.fail("the run has not begun")
+    said = leave(swarm, source)
+    shutil.rmtree(swarm.folder_of(liar))
+    assert said or sound(swarm, [honest]) == swarm.names
+
+
+@pytest.mark.parametrize("share", [0.1, 1.1])
+def test_the_data_counts_after_the_runs_end_too_since_a_successor_needs_it(start, share):
+    swarm = start([share] * 2)
+    swarm.stop_at = 4
+    swarm.stop_running_peers_at(4)
+    assert swarm.run_until(lambda: len(swarm.noted("finished")) == 3, 120)
+    swarm.crash(source := swarm.hosts[0])
+    said = leave(swarm, source)
+    assert "of its shards. Keep its folder" in said if share < 1 else said == ""
 
 
 def test_a_limit_that_is_reached_during_a_handover_ends_it(start):

@@ -90,7 +90,8 @@ class Exporter:
         self._is_archive, self._is_finishing = home.settings().archive, False
         self._retry_at = inf
         """Nothing is tried again until the peer has its model, since it may first mend its folder."""
-        self._skip_below, self._failed = 0, set[int]()
+        self._skip_below, self._failed = 0, dict[int, float]()
+        """When each step first failed."""
         self._last_hash: dict[int, str] = {}
         self._stopped = False
         self._resumed_at = sys.maxsize
@@ -251,7 +252,10 @@ class Exporter:
             if step in (owed := self._progress.owed):
                 owed.remove(step)
                 owed.insert(0, step)
-                self._retry_at = time.monotonic() + RESTS_PER_FAILURE * (time.monotonic() - began)
+                self._failed.setdefault(step, now := time.monotonic())
+                # A step that may never come is tried ever more rarely.
+                age = now - max(self._failed.values())
+                self._retry_at = now + max(RESTS_PER_FAILURE * (now - began), age / RESTS_PER_FAILURE)
 
     def _write(self, step: int) -> None:
         path = self._path(step)
@@ -281,7 +285,6 @@ class Exporter:
     def _give_reason(self, step: int, complaint: str) -> None:
         is_lacking = f"lacks step {step}" in complaint
         if step not in self._failed:
-            self._failed.add(step)
             reason = "this archive has yet to fetch it" if is_lacking and self._is_archive else complaint
             self._tell(f"Step {step} was not exported: {reason}")
         if is_lacking and not self._is_archive:

@@ -65,8 +65,13 @@ class Debts:
         return members.difference(self.lacking(members, height, step, held=True))
 
     def is_held(self, height: int, step: int) -> bool:
-        """Whether so many members hold this block and this step that one of them is honest."""
-        enough = min(self._ctx.view.hostile + 1, MOST_WITNESSES, max(1, len(self.heirs)))
+        """Whether so many members hold this block and this step that one of them is honest.
+
+        Without a seat I have no relays. But a run needs an honest member among those who can be dialled.
+        """
+        ctx, view = self._ctx, self._ctx.view
+        in_reach = self.heirs if ctx.me in view.dialable else self.heirs & view.dialable
+        enough = min(view.hostile + 1, MOST_WITNESSES, max(1, len(in_reach)))
         return self.has_been_passed(step) or len(self._holders(height, step)) >= enough
 
     def has_been_passed(self, step: int) -> bool:
@@ -92,7 +97,10 @@ class Debts:
             return Owed(None if self.is_held(height, step) else step, shards)
         stayers = ctx.links & self.heirs - ctx.view.membership.away
         is_lacked = stayers and not (self._holders(height, step) or self.has_been_passed(step))
-        return Owed(step if is_lacked else None, len(audit.unheld) if self.is_data_refused else 0)
+        return Owed(
+            step if is_lacked else None,
+            len(audit.unheld) if self.is_data_refused and not ctx.has_ended else 0,
+        )
 
     def with_gaps(self, owed: Owed) -> Owed:
         survey = self.survey

@@ -231,10 +231,6 @@ class Leaving:
         lacking, is_held = debts.lacking(linked, height, step, held=True), debts.is_held(height, step)
         if ctx.membership.for_good and not is_held:
             lacking = debts.lacking((peer for peer in ctx.links if peer >= 0), height, step, held=True)
-            distant = debts.lacking(debts.heirs - ctx.links, height, step, held=True)
-            self._follower.poll.poll(
-                ctx.random.sample(distant, min(len(distant), MOST_WITNESSES)), detour=True
-            )
         elif not lacking or len(linked) - len(lacking) >= ctx.view.quorum or debts.has_been_passed(step):
             return None
         self._follower.greet(lacking)
@@ -248,15 +244,16 @@ class Leaving:
     def _wait_for_data(self) -> Wait | None:
         """Not before a break, which an owner's limits call for. A stop relies on a source that stays."""
         ctx, heirs, audit = self._ctx, self._network.server.heirs, self.debts.audit
-        heirs.shards, for_good = self._network.loader.needed, ctx.membership.for_good
+        for_good = ctx.membership.for_good
         sources = set(ctx.view.rules.sources) - ctx.view.membership.away - ctx.down - {ctx.me}
         keeps_all = ctx.options.data_bytes is None
-        is_spare = sources and not (keeps_all or for_good or audit.has_begun)
-        if self._is_break or ctx.has_ended or not heirs.shards or is_spare:
+        is_spare = not for_good and (ctx.has_ended or (sources and not (keeps_all or audit.has_begun)))
+        if self._is_break or is_spare or not self._network.loader.needed:
             return None
+        heirs.shards = self._network.loader.needed
         audit.review()
         is_sending = not self.lingerer.sending_to.isdisjoint(heirs.asked)
-        if audit.unheld or (keeps_all and audit.scarce):
+        if audit.unheld or ((keeps_all or for_good) and audit.scarce):
             self._since = max(self._since, heirs.copied_at, audit.gained_at)
         if is_sending or ctx.now < heirs.copied_at + QUIET_SECONDS:
             return None if self._reason else Wait.DATA

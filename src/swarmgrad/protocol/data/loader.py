@@ -83,6 +83,7 @@ class Loader:
         self.gained_at = 0.0
         """When a shard that I keep last came."""
         self._amendment: tuple[int, bytes, bool] | None = None
+        self._needed: dict[bytes, None] | None = None
         self._plan_afresh()
         self._follow_amendments()
 
@@ -92,7 +93,7 @@ class Loader:
         name, has_passed = (record.pending.name, record.pending.passed) if record.pending else (b"", False)
         if (news := (record.changed_at, name, has_passed)) != self._amendment:
             self._amendment, self._coming = news, holders.coming(ctx.view)
-            self.needed = holders.needed(ctx.view)
+            self._needed = None
             self._early = set(self._coming.shard_names if ctx.options.archive and has_passed else ())
             self._queue += sorted(self._early)
 
@@ -140,6 +141,13 @@ class Loader:
     def list_held(self, then: Callable[[set[bytes]], None]) -> None:
         """All the files on my disk. One that I could not read may still be a last copy."""
         self._ctx.forever.run(ListData(self._spares, self._task, trim=False), then)
+
+    @property
+    def needed(self) -> dict[bytes, None]:
+        """It is listed only once somebody leaves, since there may be millions of shards."""
+        if self._needed is None:
+            self._needed = holders.needed(self._ctx.view)
+        return self._needed
 
     @property
     def lacking(self) -> int:

@@ -32,6 +32,8 @@ def plea(name: bytes) -> bytes:
 class Receipts:
     def __init__(self, ctx: Core, loader: Loader) -> None:
         self._ctx, self._loader = ctx, loader
+        self._hello, self._leavers = receipt(ctx.view.domain.run_id), set[PeerId]()
+        """Each leaver first asks for this, so no other request makes me work out the digests."""
         self._shards: Collection[bytes] = ()
         self._receipts: dict[bytes, bytes] = {}
         self._pleas: dict[bytes, bytes] = {}
@@ -41,13 +43,17 @@ class Receipts:
 
     def takes(self, sender: PeerId, digest: bytes) -> bool:
         """Whether a member's request is for a receipt, or is a plea."""
-        ctx, hello = self._ctx, receipt(self._ctx.view.domain.run_id)
+        ctx = self._ctx
+        if digest == self._hello.digest:
+            self._leavers.add(sender)
+            ctx.send([sender], Give(), self._hello)
+            return True
+        if sender not in self._leavers:
+            return False
         if (shards := self._loader.needed) is not self._shards:
             self._shards, self._pleas = shards, {plea(name): name for name in shards}
             self._receipts = {receipt(name).digest: name for name in shards}
-        if digest == hello.digest:
-            ctx.send([sender], Give(), hello)
-        elif digest in self._pleas:
+        if digest in self._pleas:
             self._loader.adopt(self._pleas[digest], sender)
         elif digest not in self._receipts:
             return False
