@@ -7,10 +7,12 @@ from pathlib import Path
 
 import pytest
 
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.node.storage.shelf import BLOCK_BYTES
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.types.net_messages import Give
 from swarmgrad.protocol.types.run import Rules, Workload
 from swarmgrad.tasks.shards import BatchData, write_data
 
@@ -216,3 +218,19 @@ def test_a_source_stays_only_for_a_member_that_keeps_the_files_that_it_asks_for(
             source.peer.network.server.want(1, name)
             swarm.run_until(lambda: False, 0.3)
     assert (source.peer is not None) == keeps
+
+
+def test_a_shard_that_a_member_sends_unasked_shows_no_copy(start):
+    swarm = start([0.5] * 4)
+    assert swarm.trains(5)
+    swarm.leave(swarm.hosts[0])
+    host, keeper, liar = swarm.hosts[1:4]
+    swarm.pause(keeper)
+    custody = host.peer.network.loader.custody
+    path = min(path for path in swarm.folder_of(host).iterdir() if path.name in swarm.names)
+    custody.inquire(name := bytes.fromhex(path.name), range(SHARD_BYTES), [keeper.number], 1)
+    swarm.wait(0.6)
+    swarm.feed(host, fx.Received(liar.number, Give(), Blob.of(path.read_bytes())))
+    assert name not in custody.shown
+    swarm.feed(host, fx.Received(keeper.number, Give(), Blob.of(path.read_bytes())))
+    assert set(custody.shown[name]) == {keeper.number}

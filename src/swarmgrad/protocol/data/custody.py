@@ -50,11 +50,13 @@ class Custody:
         ctx, scope, givers = self._ctx, self._ctx.forever.child(), set[PeerId]()
         sources, part = self.present(ctx.view.run.rules.sources), merkle.part_named(name)
         self.asked, self.busy = [*sources, *(keepers if len(keepers) >= enough else ())], True
+        witnesses = frozenset(self.asked)
 
         def lapse() -> None:
             self.shown.pop(name, None)
 
         def ask(_: object = None) -> None:
+            givers.intersection_update(witnesses)  # Any member can send the shard unasked.
             self.asked = [peer for peer in self.asked if peer not in givers]
             if givers.isdisjoint(sources) and len(givers) < enough:
                 self._fetcher.get(
