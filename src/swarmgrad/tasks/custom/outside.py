@@ -45,6 +45,8 @@ _SLEEP, _LONGEST_SLEEP = Source(time, "sleep", lambda *_: None), 24 * 60 * 60
 _DRAWN: defaultdict[str, set[str]] = defaultdict(set)
 """By package, all that its code has drawn on in this process. A variable's name follows a dollar sign."""
 _thread = threading.local()
+_process = os.getpid
+"""Without its tripwire."""
 _displacement = 0
 
 
@@ -84,8 +86,8 @@ def is_shifted() -> bool:
 
 
 def is_watching() -> bool:
-    """Whether this thread is within a task's build or gradient."""
-    return getattr(_thread, "call", None) is not None
+    """Whether this thread is within a task's build or gradient, and not in a worker that it has forked."""
+    return getattr(_thread, "call", None) is not None and _thread.process == _process()
 
 
 def is_called_by_task() -> bool:
@@ -131,7 +133,7 @@ def watched(call: Call) -> Iterator[None]:
                 undo.callback(setattr, source.owner, source.name, real)
                 setattr(source.owner, source.name, _tripwire(source, real))
         undo.callback(setattr, _thread, "call", getattr(_thread, "call", None))
-        _thread.call = call
+        _thread.call, _thread.process = call, _process()
         yield
     if call.strays:
         raise HiddenState(
