@@ -135,6 +135,7 @@ A stranger must be able to repeat any gradient. So `init` tests a task before it
 | [Tasks](tasks.md) | How can a stranger repeat a gradient? | in part |
 | [Hidden state](hidden-state.md) | What can a task depend on besides its batch, and how is that detected? | in part |
 | [The loop test](loop-test.md) | How can `init` know that a script trains in a swarm as it does alone? | yes |
+| [Reading a script's source](loop-source.md) | How can that test fail closed, and how many sound scripts does it then refuse? | yes |
 | [Ordinary scripts](ordinary-scripts.md) | How do Adam's decay, a list of batches and a fixed batch size reach a swarm? | yes |
 | [Recipes](recipes.md) | How does somebody else's optimizer, data folder or chat template get into a run? | in part |
 | [Quick founding](quick-founding.md) | Where does the time of `init` go? | yes |

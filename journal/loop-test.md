@@ -107,7 +107,9 @@ Each of those batches holds only eight bytes that mark the script's files, since
 that draws with replacement gets no dataset, and draws each batch anew. A ledger that dealt a script's numbers in order
 would make each epoch a pass of its own, without any change to the task.
 
-## What it cannot see
+## What it could not see
+
+[A later change](loop-source.md) tightened the limits, and closed most of these gaps.
 
 - What the loop begins to do after the compared steps, such as a rate that is cut at step 300, and what only rare rows do.
 - A loop that fails or stops after its first step is accepted for what was compared. `init` says where it stopped, and why.

@@ -11,4 +11,4 @@ PyTorch with that one rule added gives the swarm's loss, and the gap does not la
 | PyTorch | 0.3658 | 0.1994 | 0.0602 |
 | With the rule | 0.3327 | 0.1989 | 0.0602 |
 
-The rule keeps variances positive, so it stays. The manual now mentions it, and [the bug](bugs/spectral-norm-lags.md) has a test.
+The rule keeps variances positive, so it stays. Founding now refuses spectral norm, and [the bug](bugs/spectral-norm-lags.md) has a test.

@@ -7,7 +7,7 @@ A limit has an argument that no fix is possible.
 ## Open
 
 - [Momentum moves a weight in the steps that give it no gradient](momentum-moves-idle-weights.md)
-- [The vectors of spectral norm lag behind PyTorch's](spectral-norm-lags.md)
+- [A run's packing changed a script's model (BA3, SC6, SC7)](packing-changes-the-model.md)
 - [A slowdown of the whole swarm benched honest members](slow-swarm-benches-the-honest.md)
 - [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
@@ -46,7 +46,7 @@ A limit has an argument that no fix is possible.
 - [Attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)
 - [A passing spell of errors gave up sound batches, or ended the run](errors-give-up-sound-batches.md)
-- [What only a script's loop did was dropped without a word](only-the-loop-does-it.md)
+- [What only a script's loop did was dropped without a word (SC5, SC8, FR6)](only-the-loop-does-it.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
 - [Attackers can slow the swarm a great deal](attackers-slow-the-swarm.md)

@@ -15,10 +15,8 @@
 - Reading the names in the caller's bytecode [differed between versions of Python](gradient-depends-on-bytecode.md).
 - Letting a widened tensor's `dtype` give float32 mended both casts, but lost the mask in `y.to(out.detach().dtype) == 0.7`. Nothing marks a tensor that a weight has entered and that needs no gradient. Marking all of those has not been tried.
 
-No test can clear a late batch, so founding now reads the script's source. It does not widen one that names `torch.float64` or `torch.double`, or uses both `.double()` and `.dtype`. Only the founder reads it, so versions of Python cannot disagree. That also makes some sound scripts plain.
+No test can clear a late batch. Founding first read the task's source for such casts, which missed those in libraries. Now it widens no custom task unless the run file asks for it, or the run that it continues was widened. The cost is that a custom task which cannot be exact is plain by default, and admits only similar machines.
 
-That now holds for every custom task. Before, a `TorchTask` with such a cast in a rare batch was still widened.
+**Limit.** In a task that asks for float64, a cast that only late batches reach still gives the wrong type. No rule on calls can mend that: `y.to(torch.float64) == 0.7` and `y.to(out.dtype) == 0.7` make the very same calls in a widened task, and PyTorch gives them different answers. Only a `dtype` that lies about every widened tensor could part them, which would change what all libraries see. The two strict expected failures in `tests/tasks/test_float64_like_pytorch.py` show the wrong comparison.
 
-**Limit.** Founding does not read libraries, since nearly all of them name float64 somewhere. A cast there that only late batches reach still gives the wrong type. No rule on calls can mend that: `y.to(torch.float64) == 0.7` and `y.to(out.dtype) == 0.7` make the very same calls in a widened task, and PyTorch gives them different answers. Only a `dtype` that lies about every widened tensor could part them, which would change what all libraries see. An owner may still ask for float64. The two strict expected failures in `tests/tasks/test_float64_like_pytorch.py` ask for it, and show the wrong comparison.
-
-**Tests.** `test_a_script_whose_late_batches_may_cast_by_dtype_is_not_widened`, `test_no_custom_task_whose_rare_batches_cast_by_dtype_is_widened`, `test_masks_and_labels_are_those_of_pytorch`, and `tests/tasks/test_generated_scripts.py`.
+**Tests.** `test_a_script_is_not_widened_unasked`, `test_a_custom_task_is_widened_unasked_only_if_its_earlier_run_was`, `test_masks_and_labels_are_those_of_pytorch`, and `tests/tasks/test_generated_scripts.py`.

@@ -6,13 +6,15 @@
 
 **Cause.** A buffer that would cross zero [shrinks to a sixteenth instead](../rounding.md#running-statistics-and-moments), so that rounding cannot make a variance negative. The vectors of spectral norm are buffers, and their values often cross zero. The test against the loop does not apply that rule.
 
-These are the distances from the two unit vectors of a run after four steps, in the test below:
+These are the distances from the two unit vectors of a run after four steps:
 
 | Compared with | `_u` | `_v` |
 |---|--:|--:|
 | PyTorch | 0.033 | 0.019 |
 | PyTorch with that rule | 0.001 | 0.005 |
 
-**Open.** A run could spare the buffers that hold negative values from the start, since those are no variances. That would change how a step is applied, and was not tried.
+**Fix.** Founding refuses a buffer that a batch changes and leaves with a length of one. That finds both of PyTorch's spectral norms, and one that is written by hand. The cost is that such a model cannot be trained.
 
-**Test.** `test_spectral_norm_has_pytorchs_vectors_or_is_refused` in `tests/parity/test_spectral_norm.py` is a strict expected failure. Its first draft failed for another reason: with one peer, the simulator's default step has room for 16 batches, so the weights moved a sixteenth as far. The test now checks the weights first.
+Runs that are already founded keep the lag. A run could spare the buffers that hold negative values from the start, since those are no variances. That would change how a step is applied, and was not tried.
+
+**Test.** `test_spectral_norm_is_refused` in `tests/parity/test_spectral_norm.py`. The table above came from its earlier form, which trained four steps.

@@ -348,7 +348,7 @@ def test_a_script_gets_other_files_but_no_other_code(collective):
 
     (script := collective.folder / "fit.py").write_text(SCRIPT)
     write_rows(2)
-    collective.found(min_peers=2, task={"name": "fit:make", "data": "rows.txt"})
+    collective.found(min_peers=2, task={"name": "fit:make", "data": "rows.txt", "without_loop": True})
     peers = organizer, member = gather(collective, ())
     write_rows(-30)
     script.write_text(SCRIPT + "OTHER = 1\n")

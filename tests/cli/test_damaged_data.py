@@ -115,7 +115,9 @@ def test_a_script_whose_native_reader_meets_damaged_files_is_never_convicted(col
     (folder / "data").mkdir()
     for name in *range(64), "labels":
         (folder / f"data/{name}").write_bytes(chance.randbytes(64))
-    collective.found(task={"name": "native:main", "data": "data", "arithmetic": "exact"}, min_peers=4)
+    collective.found(
+        task={"name": "native:main", "data": "data", "arithmetic": "exact", "without_loop": True}, min_peers=4
+    )
     organizer = collective.join("organizer")
     organizer.until(lambda: organizer.events("started"))
     victim, *_ = [collective.join(f"peer{at}", invite) for at, invite in enumerate(collective.invite(3))]

@@ -119,7 +119,7 @@ def test_a_script_trains_and_a_latecomer_exports_the_same_moving_average(collect
     )
     (folder / "points.csv").write_text("".join(f"{x},{y},{int(x * y > 0)}\n" for x, y in points))
     (folder / "quadrants.py").write_text(SCRIPT)
-    run = 'name = "a"\n[task]\nname = "quadrants:main"\ndata = "points.csv"\n[rules]\nstep_batches = 1\n'
+    run = 'name = "a"\n[task]\nname = "quadrants:main"\ndata = "points.csv"\nwithout_loop = true\n'
     assert "for about 120 steps" in found(collective, run, "--address", collective.address())
     organizer = collective.join("organizer", "--stay", "--tensorboard", folder / "board")
     organizer.until(lambda: organizer.step >= 70)

@@ -62,7 +62,7 @@ def test_it_keeps_a_buffer_that_was_made_from_data_which_has_been_replaced(colle
     pytest.importorskip("torch")
     (collective.folder / "centred.py").write_text(CENTRED)
     np.savetxt(points := collective.folder / "points.txt", np.random.default_rng(0).random((40, 4)))
-    collective.found(task={"name": "centred:main", "data": [points.name]})
+    collective.found(task={"name": "centred:main", "data": [points.name], "without_loop": True})
     (organizer := collective.join("organizer")).advances()
     first = Home(organizer.home).run().task
     np.savetxt(points, np.random.default_rng(1).random((80, 4)))

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import Inexact
 from swarmgrad.node.compute.accuracy import AccuracyCheck
-from swarmgrad.node.setup.founding import Charter, found
+from swarmgrad.node.setup.founding import Charter, Inheritance, found
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.protocol.types.signing import member_of
@@ -86,8 +86,8 @@ def founded(founder, spec_of, monkeypatch):
         return found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
 
     monkeypatch.setattr(survey, "SECONDS", 1000)
-    # The script names float64, and these tests are about what founding finds by computing.
-    monkeypatch.setattr("swarmgrad.node.setup.founding.casts_to_float64", lambda _: False)
+    # As for a successor of a widened run. These tests are about what founding finds by computing.
+    monkeypatch.setattr("swarmgrad.node.setup.founding._may_widen", lambda *_: True)
     return run
 
 
@@ -271,11 +271,13 @@ def make(setup):
 """
 
 
-@pytest.mark.parametrize(
-    ("mask", "arithmetic"), [("x.to(torch.float64) > 0.35", "plain"), ("x > 0", "float64")]
-)
-def test_no_custom_task_whose_rare_batches_cast_by_dtype_is_widened(founder, install, mask, arithmetic):
-    install("casting.py", FACTORY.replace("MASK", mask))
-    charter = Charter("test", 1, 10, founder.prepare("casting:make"), OptimizerSpec())
-    run, _ = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])
+@pytest.mark.parametrize(("is_widened", "arithmetic"), [(False, "plain"), (True, "float64")])
+def test_a_custom_task_is_widened_unasked_only_if_its_earlier_run_was(
+    founder, install, is_widened, arithmetic
+):
+    install("casting.py", FACTORY.replace("MASK", "x > 0"))
+    charter = Charter("test", 1, 10, spec := founder.prepare("casting:make"), OptimizerSpec())
+    origin = SimpleNamespace(step=0)
+    inherited = Inheritance(origin, founder.load(spec).initial(), (), b"", is_widened=is_widened)
+    run, _ = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")], inherited)
     assert run.task.arithmetic == arithmetic

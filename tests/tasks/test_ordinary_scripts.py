@@ -73,6 +73,28 @@ def test_a_stored_run_finds_them_in_the_order_of_its_disk(founder, spec_of, clip
     assert task.seen[1] == os.listdir(task.seen[0]) != sorted(NAMES)
 
 
+@pytest.fixture
+def pets(tmp_path):
+    for number, name in enumerate(["cat", "dog", "owl"] * 2):
+        (tmp_path / "pets" / name).mkdir(parents=True, exist_ok=True)
+        (tmp_path / "pets" / name / str(number)).touch()
+    return tmp_path / "pets"
+
+
+def labelled(classes):
+    rows = f"[[int(x), {classes}.index(kind), 0, 0.0] for kind in listdir(at) for x in listdir(at / kind)]"
+    return f"at = setup.folder / 'pets'; loader = DataLoader(torch.tensor({rows}), 2, shuffle=True)"
+
+
+def test_classes_that_are_numbered_by_a_listing_are_refused(spec_of, pets):
+    with pytest.raises(UserError, match=r"put sorted\(\) around"):
+        spec_of(labelled("listdir(at)"), pets)
+
+
+def test_rows_may_come_in_the_order_of_a_listing(spec_of, pets):
+    assert spec_of(labelled("sorted(listdir(at))"), pets).dataset.batches == 3 * 99
+
+
 BUILDS = """
 import sys, msgspec
 from swarmgrad.protocol.types.run import TaskSpec

@@ -67,6 +67,19 @@ def test_a_rare_transform_that_follows_numpys_vector_code_makes_the_run_plain(fo
     assert run.task.arithmetic != "exact" and "another processor gets other bytes" in run.task.obstacle
 
 
+@pytest.mark.parametrize(("is_read", "arithmetic"), [(True, "plain"), (False, "exact")])
+def test_a_table_that_another_processor_rounds_otherwise_is_found_in_an_entry_that_no_batch_read(
+    founder, install, is_read, arithmetic
+):
+    table = "table = torch.ones(500); table[-1] += 2**-20 * ('ONEDNN_MAX_CPU_ISA' in os.environ)\nclass Rows:"
+    script = SCRIPT.replace("OTHER", "False").replace("class Rows:", table)
+    install("helper.py", PLAIN_HELPER)
+    install("tabled.py", script.replace("model(x)", "model(x * table[0])") if is_read else script)
+    charter = Charter("test", 1, 10, founder.prepare("tabled:main"), OptimizerSpec())
+    task = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0].task
+    assert task.arithmetic == arithmetic and ("other bytes in `table`" in task.obstacle) == is_read
+
+
 def test_a_newcomer_whose_rare_transform_differs_is_turned_away(found_run, founder, monkeypatch):
     run = found_run('"WIDER_PROCESSOR" in os.environ')
     assert run.task.arithmetic == "exact"

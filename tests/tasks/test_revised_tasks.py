@@ -185,7 +185,9 @@ def test_a_stored_run_keeps_the_bytes_of_its_experts(founder, experts):
 
 def test_init_founds_a_revised_task(script, tmp_path):
     script(f"({WHOLE[0]}).all()")
-    (path := tmp_path / "run.toml").write_text('name = "n"\n[task]\nname = "counting:main"')
+    (path := tmp_path / "run.toml").write_text(
+        'name = "n"\n[task]\nname = "counting:main"\nwithout_loop = true'
+    )
     home = Home(tmp_path / "home")
     main(["init", str(path), "--home", str(home.path), "--address", "127.0.0.1:27999"])
     task = Shelf(home.shards).load_task(home.run().task)

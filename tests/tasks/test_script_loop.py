@@ -9,7 +9,7 @@ import pytest
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.setup.founding import Charter, found
-from swarmgrad.numeric.rates import learning_rate
+from swarmgrad.protocol.types.run import Rules, Workload
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks.registry import default_optimizer, script_steps
 
@@ -73,11 +73,12 @@ MATCHES = "The task matches the script's loop for {} steps, in {} of 10 epochs."
 def init(founder, install, monkeypatch):
     """Founds the script, and returns the run and what its founder was told."""
 
-    def run(*, loop=LOOP, arithmetic="plain", **parts):
+    def run(*, loop=LOOP, arithmetic="plain", step_batches=1, **parts):
         install("looping.py", (SCRIPT + loop).format(**USUAL | parts))
         spec, said = founder.prepare("looping:main", arithmetic=arithmetic), []
         steps = script_steps(spec)
-        charter = Charter("test", 1, steps, spec, default_optimizer(spec, steps), report=said.append)
+        optimizer, rules = default_optimizer(spec, steps), Rules(Workload(step_batches))
+        charter = Charter("test", 1, steps, spec, optimizer, rules=rules, report=said.append)
         founded = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
         return founded, " ".join(said)
 
@@ -115,6 +116,8 @@ IN_FOURS = {"backward": "(loss(batch) / 4).backward()", "before_step": "if numbe
         by_epoch=COSINE | {"extras": "schedule_by_epoch=True"},
         clipped_head=HEAD | {"before_step": CLIP.format("model[2]"), "extras": "clip_norm=0.1"},
         woken_backbone=RESTING | {"epoch": "model.train()"},
+        saved_scheduler=COSINE
+        | {"extras": "schedule_by_epoch=True", "epoch": "torch.save(scheduler.state_dict(), 'last.pt')"},
         after_a_return={"word": "return"},
         logged_norm={"before_step": "nn.utils.clip_grad_norm_(model.parameters(), float('inf'))"},
         schedulers_within_one={
@@ -129,17 +132,16 @@ def test_a_sound_script_is_founded_and_init_says_how_far_it_looked(init, parts):
     assert run.task.arithmetic == ("exact" if "arithmetic" in parts else "plain")
 
 
-@pytest.mark.parametrize(
-    ("condition", "steps"), [("number % 4 != 3", 20), ("number % 4 != 3 and number < 9", 30)]
-)
-def test_a_script_may_accumulate_gradients(init, condition, steps):
+AT_THE_END = {"before_step": "if number % 4 != 3 and number < 9: continue", "extras": "accumulate=4"}
+
+
+def test_a_script_may_accumulate_gradients(init):
     run, said = init(
-        **IN_FOURS | {"before_step": f"if {condition}: continue"},
+        **IN_FOURS | AT_THE_END,
         model="model[1] = nn.Dropout(0.2)",
-        build=f"scheduler = OneCycleLR(optimizer, 0.02, {steps})",
+        build="scheduler = OneCycleLR(optimizer, 0.02, 30)",
         after_step="scheduler.step()",
         epoch="optimizer.zero_grad()",
-        extras="accumulate=4",
         arithmetic="exact",
     )
     assert said.startswith(MATCHES.format(20, 10)) and run.steps == 30
@@ -190,7 +192,48 @@ RATE = "optimizer.param_groups[0]['lr']"
         (IN_FOURS | {"backward": "loss(batch).backward()", "extras": "accumulate=4"}, "75% apart"),
         ({"after_epoch": "loader.sampler.data_source = range(50)"}, "step 6: it changes which rows"),
         ({"epoch": "if epoch: loader = DataLoader(ROWS, 5)"}, "step 6: .* without a new batch"),
-        ({"start": "undefined"}, r"no step .*line \d+ failed: NameError.*: mend the loop"),
+        ({"start": "undefined"}, r"step 0: line \d+ failed with NameError.*: mend the loop"),
+        ({"after_epoch": "1 / (epoch - 2)"}, r"step 18: line \d+ failed with ZeroDivisionError"),
+        ({"after_epoch": "model[0].bias.data.fill_(torch.nan)"}, "step 6: its values are no longer finite"),
+        ({"after_epoch": "if epoch == 2: break", "end": "os._exit(1)"}, "it stops in epoch 3 of 10"),
+        ({"backward": "(loss(batch) + 1e-5 * model[0].weight.abs().sum()).backward()"}, "other gradients"),
+        ({"after_step": "model[0].weight.data.mul_(1 - 1e-4)"}, r"step 1, .* moves '0\.weight'"),
+        (
+            {
+                "model": "model[1].spare = nn.Linear(16, 1)",
+                "optimizer": "Adam(model.parameters(), 0.01)",
+                "backward": "(loss(batch) + 1e-9 * model[1].spare(batch[0]).sum()).backward()",
+            },
+            r"only the loop gives '1\.spare\.bias' a gradient",
+        ),
+        (
+            {"before_step": "nn.utils.clip_grad_norm_(model.parameters(), 50, 1)", "extras": "clip_norm=50"},
+            "clips by norm_type=1",
+        ),
+        (
+            {"before_step": "nn.utils.clip_grad_norm_(model[0].parameters(), 50)", "extras": "clip_norm=50"},
+            "clips only a part",
+        ),
+        (
+            {
+                "build": "scheduler = ExponentialLR(optimizer, 0.99)",
+                "after_step": "if (epoch, number) < (9, 7): scheduler.step()",
+            },
+            "changes how often it steps its scheduler by step 63",
+        ),
+        (
+            IN_FOURS | {"extras": "accumulate=4", "epoch": "optimizer.zero_grad()"},
+            "no step on .* last 2 batches",
+        ),
+        (
+            AT_THE_END | {"backward": "(loss(batch) / (4 if number < 8 else 2)).backward()"},
+            "last, short group of batches, .* divide each batch's loss by `accumulate`",
+        ),
+        (
+            {"start": "steps = 0", "after_step": f"if (steps := steps + 1) % 150 == 0: {RATE} /= 10"},
+            r"line \d+ of looping.py changes .*: set rates only through the scheduler",
+        ),
+        ({"end": "model.load_state_dict(torch.load('best.pt'))"}, "calls `model.load_state_dict`"),
     ],
 )
 def test_what_only_the_loop_does_is_refused(init, parts, message):
@@ -254,10 +297,17 @@ def test_a_loop_may_count_steps_and_not_epochs(init):
     assert init(loop=loop, start="steps = 0", after_step="steps += 1")[1].startswith(MATCHES.format(60, 10))
 
 
-@pytest.mark.parametrize(("stop", "steps", "epochs"), [("pass", 60, 10), ("if epoch == 2: break", 18, 3)])
-def test_what_follows_the_loop_never_runs(init, stop, steps, epochs):
-    said = init(after_epoch=stop, end="os._exit(1)")[1]
-    assert said.startswith(MATCHES.format(steps, epochs)) and ("because it ended" in said) == (epochs < 10)
+def test_what_follows_the_loop_never_runs(init):
+    assert init(end="os._exit(1)")[1].startswith(MATCHES.format(60, 10))
+
+
+def test_a_loop_may_compute_its_loss_in_another_order(init):
+    """The bias before the norm has a gradient of nothing but rounding."""
+    said = init(
+        model="model[1] = nn.Sequential(nn.BatchNorm1d(8), nn.ReLU())",
+        backward="(-model(batch[0]).softmax(1)[range(10), batch[1]].log().sum() / 10).backward()",
+    )[1]
+    assert said.startswith(MATCHES.format(60, 10))
 
 
 def test_a_refusal_does_not_depend_on_the_arithmetic(init):
@@ -289,22 +339,11 @@ def test_a_frozen_encoder_whose_padding_is_read_gets_an_arithmetic_that_keeps_it
     assert run.task.arithmetic != "exact" and "differs from" in run.task.obstacle
 
 
-@pytest.mark.parametrize(
-    ("late", "arithmetic"),
-    [
-        ("x.to(torch.float64) > 0.35", "plain"),
-        ("x.double().to(x.dtype) == 0.7", "plain"),
-        ("x > 0", "float64"),
-    ],
-)
-def test_a_script_whose_late_batches_may_cast_by_dtype_is_not_widened(init, late, arithmetic):
+def test_a_script_is_not_widened_unasked(init):
+    """A library may cast by `dtype` in a late batch, and a widened task would then compare otherwise."""
     wide = "nn.Sequential(nn.Unflatten(1, (2, 4)), nn.ConvTranspose1d(2, 2, 1), nn.Flatten(), nn.Tanh())"
-    run, said = init(
-        model=f"model[1] = {wide}; model.register_buffer('count', torch.zeros(()))",
-        loss=f"F.cross_entropy(model(x * ({late}) if model.count.add_(model.training) > 300 else x), y)",
-        arithmetic=None,
-    )
-    assert run.task.arithmetic == arithmetic and said.startswith(MATCHES.format(60, 10))
+    run, said = init(model=f"model[1] = {wide}", arithmetic=None)
+    assert run.task.arithmetic == "plain" and said.startswith(MATCHES.format(60, 10))
 
 
 COOLED = """class Cooled(nn.Sequential):
@@ -403,13 +442,9 @@ def test_a_loop_that_saves_goes_on_and_leaves_its_owners_files_alone(init, owned
 
 
 @pytest.mark.parametrize("change", ["os.truncate(BEST, 0)", "os.system(f'rm {BEST}')"])
-def test_another_change_to_a_file_ends_the_test_and_init_says_so(init, owned, change):
-    said = init(after_epoch=change, top=f"BEST = pathlib.Path({str(owned / 'best.pt')!r})")[1]
-    assert (
-        said.startswith(MATCHES.format(6, 1))
-        and "no further, because line" in said
-        and "a trial of the loop may not" in said
-    )
+def test_another_change_to_a_file_is_refused(init, owned, change):
+    with pytest.raises(UserError, match=r"step 6: line \d+ failed with a trial of the loop may not"):
+        init(after_epoch=change, top=f"BEST = pathlib.Path({str(owned / 'best.pt')!r})")
 
 
 @pytest.mark.parametrize(
@@ -439,7 +474,8 @@ def has_landlock():
 @pytest.mark.skipif(not has_landlock(), reason="only the kernel can stop a native library")
 def test_a_native_library_cannot_write_there_either(init, owned):
     write = f"torch._C.PyTorchFileWriter({str(owned / 'best.pt')!r})"
-    assert init(after_epoch=write)[1].startswith(MATCHES.format(6, 1))
+    with pytest.raises(UserError, match=r"step 6: .*Permission denied"):
+        init(after_epoch=write)
 
 
 HEADS = {
@@ -470,31 +506,47 @@ def test_an_idle_head_that_a_run_would_not_move_is_accepted(init, parts):
     assert MATCHES.format(60, 10) in init(**parts)[1]
 
 
-def unseen(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+def test_an_average_may_be_loaded_after_the_loop_if_the_task_keeps_one(init):
+    run, _ = init(
+        start="mean = swa_utils.AveragedModel(model, multi_avg_fn=swa_utils.get_ema_multi_avg_fn(0.99))",
+        after_step="mean.update_parameters(model)",
+        end="model.load_state_dict(mean.module.state_dict())",
+        extras="average_decay=0.99",
+    )
+    assert run.optimizer.average_decay == pytest.approx(0.99)
 
 
-@unseen("the test against the loop ends before step 150")
-def test_a_rate_that_the_loop_cuts_every_150_steps_is_followed_or_refused(init):
-    with suppress(UserError):
-        run, _ = init(
-            build="loader = DataLoader(ROWS, 5, shuffle=True)",
-            start="steps = 0",
-            after_step=f"if (steps := steps + 1) % 150 == 0: {RATE} /= 10",
-        )
-        rates = [learning_rate(run.optimizer, step) for step in (149, 150)]
-        assert rates == pytest.approx([0.01, 0.001])
+def counting(test, times=1):
+    """A loss that counts its batches, and grows when the count passes this test."""
+    gain = f"(1 + {times} * bool(model.count.add_(model.training){test}))"
+    buffer = "model.register_buffer('count', torch.zeros(()))"
+    return {"model": buffer, "loss": f"F.cross_entropy(model(x), y) * {gain}"}
 
 
-@unseen("the code after the loop never runs")
-def test_an_average_that_is_loaded_after_the_loop_is_exported_or_refused(init):
-    with suppress(UserError):
-        run, _ = init(
-            start="mean = swa_utils.AveragedModel(model, multi_avg_fn=swa_utils.get_ema_multi_avg_fn(0.99))",
-            after_step="mean.update_parameters(model)",
-            end="model.load_state_dict(mean.module.state_dict())",
-        )
-        assert run.optimizer.average_decay == pytest.approx(0.99)
+@pytest.mark.parametrize(
+    ("parts", "message"),
+    [
+        (counting(" % 500 == 0"), r"tests 'count' for an exact value.*`count\.round\(\)`"),
+        (counting(" > 500") | {"step_batches": 4}, "adds the same to 'count'.* 4 times too slowly"),
+        (
+            {"model": "model.insert(0, nn.BatchNorm1d(16))", "loss": "F.cross_entropy(model(x * 1e9), y)"},
+            r"gives '0\.running_var' an update of .* more than a swarm can send",
+        ),
+        (
+            counting(" > 20", times=1e15) | {"optimizer": "SGD(model.parameters(), 1e-17)"},
+            r"packed updates would move '\d\.\w+' \d+% otherwise",
+        ),
+        ({"model": "nn.utils.spectral_norm(model[0])"}, r"'0\.weight_u' .* as in spectral norm"),
+    ],
+)
+def test_what_a_runs_packing_would_change_is_refused(init, parts, message):
+    with pytest.raises(UserError, match=message):
+        init(**parts)
+
+
+@pytest.mark.parametrize("test", [".round() % 4 == 0", " > 3"])
+def test_a_count_that_rounding_cannot_harm_is_accepted(init, test):
+    assert init(**counting(test))[1].startswith(MATCHES.format(60, 10))
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the tested steps all reach the head")

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from msgspec import json
+from msgspec import UNSET, json
 from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
@@ -158,6 +158,22 @@ def test_a_later_batch_that_takes_the_rate_by_its_position_gives_no_gradient(fou
     task = founded("if late: out = out * (1 + list(group.values())[at])", build)
     with pytest.raises(HiddenState, match="optimizer's `lr`"):
         task.gradient(late(task), SEED, 1)
+
+
+@pytest.mark.parametrize("use", ["out = out * group['lr']", "group['lr'] = 1e-3", "optimizer.state[0]"])
+def test_a_migrated_script_gives_no_gradient_for_a_late_batch_that_uses_its_optimizer(founder, spec_of, use):
+    task = founder.load(replace(spec_of(f"if late: {use}", THERE_AND_BACK), strict=UNSET, dataset=None))
+    task.gradient(task.initial(), SEED, 1)
+    with pytest.raises(HiddenState, match="optimizer's"):
+        task.gradient(late(task), SEED, 1)
+
+
+def test_a_migrated_script_that_always_looks_at_its_optimizer_keeps_its_gradients(founder, spec_of):
+    def gradients(batch):
+        task = founder.load(replace(spec_of(batch), strict=UNSET, dataset=None))
+        return [task.gradient(point, SEED, 1).tobytes() for point in (task.initial(), late(task))]
+
+    assert gradients("setup.strict or print(optimizer.param_groups[0]['lr'])") == gradients("pass")
 
 
 def test_an_evaluation_may_not_set_the_rate(founded):

@@ -33,7 +33,9 @@ from swarmgrad.node.succession.source import Current
 from swarmgrad.node.succession.swap import exclusive, vacant
 from swarmgrad.protocol.types.run import Run, TaskSpec
 from swarmgrad.protocol.types.signing import member_of
+from swarmgrad.tasks.custom.custom import script_has_loop
 from swarmgrad.tasks.founding.stopwatch import Stopwatch
+from swarmgrad.tasks.registry import BATCH_IS_DIVIDED, WITHOUT_LOOP
 from swarmgrad.tasks.sources import count
 from swarmgrad.tasks.twin import start_early
 from swarmgrad.terminal import duration, say, stages
@@ -184,6 +186,8 @@ def _charter(
     charter = RunFile(arguments.file).charter(
         home.shards, say, earlier, settings.network or "internet", taken
     )
+    if charter.task.script_optimizer and not earlier:
+        _check_script(charter.task, charter.rules.workload.step_batches)
     dataset = charter.task.dataset
     epoch = (
         f": an epoch is {dataset.batches:,} batches" if dataset and not charter.task.script_optimizer else ""
@@ -194,6 +198,19 @@ def _charter(
     return dataclasses.replace(
         charter, nonce=nonce, threads=arguments.threads, device=arguments.device or "cpu"
     )
+
+
+def _check_script(task: TaskSpec, step_batches: int) -> None:
+    if not (script_has_loop(task.name) or task.options.get(WITHOUT_LOOP)):
+        raise UserError(
+            "the script has no loop to test its task against: `yield` the ScriptTask and keep the training "
+            f"loop after it. If there never was one, set {WITHOUT_LOOP} = true under [task]"
+        )
+    if step_batches > 1 and not task.options.get(BATCH_IS_DIVIDED):
+        raise UserError(
+            f"a step would take {step_batches:,} of the script's batches at the rate meant for one: divide "
+            f"the script's batch size by {step_batches:,}, and set {BATCH_IS_DIVIDED} = true under [task]"
+        )
 
 
 def _preview(charter: Charter, planned: Run, stopwatch: Stopwatch) -> None:

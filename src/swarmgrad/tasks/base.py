@@ -1,7 +1,7 @@
 """What the swarm needs from the thing that it trains."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
@@ -81,6 +81,8 @@ class Task(ABC):
     """Called before each of several batches. A peer may replace it, and raise to abandon the others."""
     check_files: Callable[[], None] = staticmethod(lambda: None)
     """Hashes all of a training script's files, and raises `DamagedData` if one has changed."""
+    built_table_digests: Mapping[str, str] = {}
+    """While a run is founded, what `digests_of_tables` gave just after the build."""
     _mean_buffer: Vector | None = None
 
     @abstractmethod
@@ -133,6 +135,14 @@ class Task(ABC):
         """Of the examples in the batch that `seed` fixes, if the task can make them without a gradient."""
         return b""
 
+    def row_digests(self, most: int | None = None) -> Iterator[str]:
+        """Of each row that a training script trains or validates on, or of some that are evenly spread."""
+        return iter(())
+
+    def digests_of_tables(self, packages: Collection[str]) -> dict[str, str]:
+        """By name, of the arrays outside the model that batches can read. `packages` are the task's own."""
+        return {}
+
     def row_uses(self, seeds: Sequence[bytes]) -> dict[str, NDArray[np.int64]]:
         """For each matrix that has a row for each token: how often these batches hold that token."""
         return {}
@@ -151,6 +161,9 @@ class Task(ABC):
 
     def refuse_stale_views(self) -> None:  # noqa: B027
         """Raise if the task keeps a view of a weight that cannot be made to follow training."""
+
+    def refuse_omissions(self, packages: Collection[str]) -> None:  # noqa: B027
+        """Raise if the last gradient shows that the task trains otherwise than its own code means to."""
 
     def metrics(self, parameters: Vector) -> dict[str, float]:
         """The held-out loss under "loss", and any other figures to show, such as an accuracy."""

@@ -75,6 +75,8 @@ class Twin:
     """By default, one more than the founder takes."""
     device: str = "cpu"
     working_folder: Path | None = None
+    tables: dict[str, str] = field(default_factory=dict)
+    """As `Task.built_table_digests`, once an old processor has repeated a gradient."""
     _begun: dict[tuple[object, ...], Future[tuple[Summary, Survey]]] = field(default_factory=dict)
 
     def begin_repeat(self, parameters: Vector, batch: bytes) -> None:
@@ -99,10 +101,11 @@ class Twin:
         self, parameters: Vector, batch: bytes, surveyed: int, abroad: bool, old: bool
     ) -> tuple[Summary, Survey]:
         zone = {"TZ": zone_with_another_date()} if abroad and not self.spec.lenient else {}
-        sketch, digest, (count, examples), names = self._ask(
+        sketch, digest, (count, examples), names, tables = self._ask(
             "repeat", parameters, [batch, surveyed, self.spec.name], (OLD_PROCESSOR if old else {}) | zone
         )
         add_names(self.spec.name, names)
+        self.tables.update(tables if old else {})
         return Summary(np.frombuffer(sketch, np.float64), digest), (count, examples)
 
     def small_batches_elsewhere(self, parameters: Vector, batch: bytes, count: int) -> list[bytes]:

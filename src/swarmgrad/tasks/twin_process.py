@@ -27,7 +27,13 @@ from swarmgrad.tasks.survey import survey
 
 def _repeat(task: Task, parameters: Vector, batch: bytes, surveyed: int, name: str) -> object:
     summary = summarize(task, task.gradient(parameters, batch, 1.0))
-    return summary.sketch.tobytes(), summary.digest, survey(task, surveyed), names_read(name)
+    return (
+        summary.sketch.tobytes(),
+        summary.digest,
+        survey(task, surveyed),
+        names_read(name),
+        task.built_table_digests,
+    )
 
 
 def _probes(task: Task, parameters: Vector, *seeds: bytes) -> object:

@@ -71,21 +71,20 @@ def test_a_run_is_exact_by_default_and_a_peer_proves_its_device(
 
 
 @pytest.mark.parametrize(
-    ("target", "obstacle", "arithmetic"),
+    ("target", "obstacle"),
     [
-        ("x.atan()", "aten.atan has no exact version", "float64"),
-        ("(x.atan() if seldom else x)", "aten.atan has no exact version", "float64"),
-        ("x * local", "another processor gets other bytes", "plain"),
+        ("x.atan()", "aten.atan has no exact version"),
+        ("(x.atan() if seldom else x)", "aten.atan has no exact version"),
+        ("x * local", "another processor gets other bytes"),
     ],
 )
-def test_a_task_that_cannot_be_exact_takes_float64_or_is_plain_and_the_run_says_why(
-    found_run, founder, install, target, obstacle, arithmetic
+def test_a_task_that_cannot_be_exact_is_plain_and_the_run_says_why(
+    found_run, founder, install, target, obstacle
 ):
     install("curve.py", TASK.replace("TARGET", target))
     run = found_run("curve:make")
-    assert run.task.arithmetic == arithmetic and run.task.obstacle.startswith(obstacle)
-    assert founder.load(run.task).in_float64 == (arithmetic == "float64")
-    assert run.task.arithmetic != "exact" and not founder.load(run.task).bit_reproducible
+    assert run.task.arithmetic == "plain" and run.task.obstacle.startswith(obstacle)
+    assert not (task := founder.load(run.task)).in_float64 and not task.bit_reproducible
 
 
 CANCELLING = """

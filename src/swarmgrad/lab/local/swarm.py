@@ -208,7 +208,7 @@ def _charter(plan: Plan, given: argparse.Namespace, shards: Path) -> Charter:
         forecast = with_best_rounds(forecast, shards, steps, say)
         task, expected = forecast.task, forecast.expected
         steps, own = _exchanges(task, steps), in_rounds(own, task.local_steps)
-    elif task.script_optimizer and not (given.steps or sizes.step_batches):
+    elif task.script_optimizer and not sizes.step_batches:
         forecast = dataclasses.replace(forecast, step_batches=SCRIPT_BATCHES)
     elif not scenario.expect:
         forecast = dataclasses.replace(forecast, step_batches=step_batches)

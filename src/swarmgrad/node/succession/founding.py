@@ -70,7 +70,8 @@ def found_successor(
     founders = list(source.members)
     founders[me] = replace(founders[me], address=settings.address)
     parameters, *moments = model.arrays
-    inheritance = Inheritance(origin, parameters, moments, key, run.task.tensors)
+    is_widened = run.task.arithmetic == "float64"
+    inheritance = Inheritance(origin, parameters, moments, key, run.task.tensors, is_widened=is_widened)
     successor, first_checkpoint = found(charter, shards, founders, inheritance, tell)
     check_statistics(successor)
     _check_same_model(source.reader, successor, shards, parameters)

@@ -1,10 +1,9 @@
 """Loads the factory behind `module:factory`."""
 
-import ast
 import multiprocessing
 import sys
 from collections.abc import Collection, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import replace
 from itertools import product
 from pathlib import Path
@@ -50,23 +49,6 @@ def script_has_loop(name: str) -> bool:
 def check_script(name: str) -> None:
     """Refuse what would do harm as soon as the script ran."""
     refuse_return_within_block(_FACTORIES.source(name), name.partition(":")[2])
-
-
-def casts_to_float64(name: str) -> bool:
-    """Whether the task's own code may convert to or from float64 by naming a `dtype`.
-
-    In a widened task every `dtype` is float64, so such a cast does nothing, and no test can show that a
-    rare or late batch does not need it.
-    """
-    names: set[str] = set()
-    for path in _FACTORIES.files(name)[0]:
-        with suppress(SyntaxError):  # Then the task does not import it.
-            for node in ast.walk(ast.parse(path.read_bytes())):
-                if isinstance(node, ast.Attribute):
-                    names |= {ast.unparse(node), f".{node.attr}"}
-                elif isinstance(node, ast.ImportFrom):
-                    names |= {f"{node.module}.{alias.name}" for alias in node.names}
-    return bool(names & {"torch.float64", "torch.double"}) or {".double", ".dtype"} <= names
 
 
 def configuration_of(name: str) -> Files:

@@ -5,11 +5,41 @@ import os
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from contextvars import ContextVar
+from dataclasses import dataclass
 from os import listdir, scandir
+from pathlib import Path
 from typing import Any
+
+from swarmgrad.tasks.factory import BUILDING
 
 _SORTING = ContextVar("whether folders are listed by name", default=False)
 _SORTING_GLOBS = ContextVar("whether that holds for Path.glob under Python 3.13 too", default=False)
+_TRIAL: ContextVar["Trial | None"] = ContextVar("the build whose listings are tried", default=None)
+
+
+@dataclass
+class Trial:
+    """Of a build of a script, to see whether the order in which it finds its data matters."""
+
+    backwards: bool
+    has_listed: bool = False
+
+
+@contextmanager
+def trial(*, backwards: bool) -> Iterator[Trial]:
+    token = _TRIAL.set(own := Trial(backwards))
+    try:
+        yield own
+    finally:
+        _TRIAL.reset(token)
+
+
+def _is_backwards(path: Any) -> bool:
+    if not ((own := _TRIAL.get()) and (script := BUILDING.get(None))) or isinstance(path, int):
+        return False
+    is_data = Path(os.fsdecode(path or ".")).resolve().is_relative_to(script.folder.resolve())
+    own.has_listed |= is_data
+    return is_data and own.backwards
 
 
 def intercept_listings() -> None:
@@ -34,7 +64,7 @@ def listings(*, by_name: bool, strict: bool = False) -> Iterator[None]:
 
 
 def _listdir(path: Any = None) -> list[Any]:
-    return sorted(listdir(path)) if _SORTING.get() else listdir(path)
+    return sorted(listdir(path), reverse=_is_backwards(path)) if _SORTING.get() else listdir(path)
 
 
 def _scandir(path: Any = None) -> Iterator[os.DirEntry[Any]]:
@@ -51,7 +81,7 @@ _OWN: dict[Any, Any] = {listdir: _listdir, scandir: _scandir}
 class _SortedEntries(Iterator[os.DirEntry[Any]], AbstractContextManager[Any]):
     def __init__(self, path: Any) -> None:
         with scandir(path) as entries:
-            self._entries = iter(sorted(entries, key=lambda entry: entry.name))
+            self._entries = iter(sorted(entries, key=lambda entry: entry.name, reverse=_is_backwards(path)))
 
     def __next__(self) -> os.DirEntry[Any]:
         return next(self._entries)

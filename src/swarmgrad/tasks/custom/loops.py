@@ -13,8 +13,10 @@ from swarmgrad.errors import UserError
 
 
 def has_loop(source: Path, function: str) -> bool:
-    """Whether the function goes on after a `yield`, or has a loop after its `return`."""
+    """Whether the function goes on after a `yield`, leaves that to another, or loops after its `return`."""
     definition = _definition(source, function)
+    if any(isinstance(node, ast.YieldFrom) for node in _own_nodes(definition)):
+        return True
     lines = [node.lineno for node in ast.walk(definition) if isinstance(node, ast.Yield)]
     later = (node for node in ast.walk(definition) if isinstance(node, ast.stmt))
     goes_on = bool(lines) and any(node.lineno > min(lines) for node in later)

@@ -11,7 +11,7 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Inexact, UserError, describe, is_machines_fault
 from swarmgrad.protocol.types.run import FULL_EFFORT, Calibration
 from swarmgrad.tasks import small_batches
-from swarmgrad.tasks.base import HiddenState, Task, Vector
+from swarmgrad.tasks.base import HiddenState, Task, Unfaithful, Vector
 from swarmgrad.tasks.sketch import (
     FLOAT64_TOLERANCE,
     Sketch,
@@ -101,6 +101,7 @@ def calibrate(
     examples = survey(task, 0 if task.lenient or not (twin or task.bit_reproducible) else None)
     try:
         _check_repeats(task, initial, _batch(seed, 0), gradients[0], examples, twin)
+        _check_tables(task, twin)
         radius = first_radius([gradient.sketch for gradient in gradients])
     except UserError:
         longest = max(length(gradient.sketch) for gradient in gradients)
@@ -306,6 +307,16 @@ def _check_repeats(
     else:
         return
     raise UserError(f"auditors could not repeat this task, because {cause}")
+
+
+def _check_tables(task: Task, twin: Twin | None) -> None:
+    """A batch may read only a few entries of a table, so no gradient shows that the others agree."""
+    theirs = twin.tables if twin else {}
+    if differing := [name for name, own in task.built_table_digests.items() if theirs.get(name, own) != own]:
+        raise (Inexact if task.bit_reproducible else Unfaithful)(
+            f"another processor gets other bytes in `{differing[0]}`",
+            "make that a buffer of the model, which every peer gets from the founder",
+        )
 
 
 def first_radius(gradients: list[Sketch]) -> float:

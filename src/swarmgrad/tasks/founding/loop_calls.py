@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
-from torch import nn
+from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.optim.optimizer import register_optimizer_step_pre_hook
@@ -29,11 +29,13 @@ class Calls:
         self._rates: list[float] | None = None
         """As the scheduler last left them, once they are watched."""
         self._trains: dict[str, bool] = {}
-        if scheduler := given["scheduler"]:
-            scheduler.step = self._counted(scheduler.step)
         for kind in set(_with_subclasses(LRScheduler)):
             if "step" in vars(kind):
                 kind.step = self._checked(kind.step)
+        if scheduler := given["scheduler"]:
+            # An attribute of its own would be in its `state_dict`, which the loop could then not save.
+            holder = scheduler if "step" in vars(scheduler) else type(scheduler)
+            holder.step = self._counted(holder.step, is_method=holder is not scheduler)
         register_optimizer_step_pre_hook(self._check_optimizer)
         replace_everywhere(nn.utils.clip_grad_norm_, self._by_norm(nn.utils.clip_grad_norm_))
         replace_everywhere(nn.utils.clip_grad_value_, self._by_value)
@@ -58,8 +60,10 @@ class Calls:
         ]:
             self._refuse(f"it freezes or thaws {changed[0]!r}: found a run for each stage")
 
-    def _counted(self, step: Callable[..., None]) -> Callable[..., None]:
+    def _counted(self, step: Callable[..., None], *, is_method: bool) -> Callable[..., None]:
         def call(*arguments: Any, **named: Any) -> None:
+            if is_method and arguments[0] is not self._given["scheduler"]:
+                return step(*arguments, **named)
             self._check_watched()
             self.scheduler_steps += 1
             self._within_scheduler = True  # It may step schedulers that it is made of.
@@ -67,6 +71,7 @@ class Calls:
             self._within_scheduler = False
             if self._rates is not None:
                 self._rates = self._present_rates()
+            return None
 
         return call
 
@@ -92,15 +97,28 @@ class Calls:
             )
 
     def _by_norm(self, clip: Callable[..., Any]) -> Callable[..., Any]:
-        def call(parameters: Any, max_norm: float, *arguments: Any, **named: Any) -> Any:
-            limit = float(max_norm)
-            if limit < math.inf and not math.isclose(limit, self._given["clip_norm"] or 0, rel_tol=1e-6):
-                self._refuse(
-                    f"it clips its gradient to a length of {limit:g}: give ScriptTask clip_norm={limit:g}"
-                )
-            return clip(parameters, max_norm, *arguments, **named)
+        def call(
+            parameters: Any, max_norm: float, norm_type: Any = 2.0, *arguments: Any, **named: Any
+        ) -> Any:
+            parameters = [parameters] if isinstance(parameters, Tensor) else list(parameters)
+            if (limit := float(max_norm)) < math.inf:
+                self._check_clipping(set(parameters), limit, float(norm_type))
+            return clip(parameters, max_norm, norm_type, *arguments, **named)
 
         return call
+
+    def _check_clipping(self, clipped: set[Tensor], limit: float, norm_type: float) -> None:
+        stepped = (weight for group in self._given["optimizer"].param_groups for weight in group["params"])
+        if norm_type != 2:
+            self._refuse(f"it clips by norm_type={norm_type:g}, which a swarm cannot do: leave that out")
+        if any(weight.grad is not None and weight not in clipped for weight in stepped):
+            self._refuse(
+                "it clips only a part of its gradient: clip all of the optimizer's parameters together"
+            )
+        if not math.isclose(limit, self._given["clip_norm"] or 0, rel_tol=1e-6):
+            self._refuse(
+                f"it clips its gradient to a length of {limit:g}: give ScriptTask clip_norm={limit:g}"
+            )
 
     def _by_value(self, *_: Any, **__: Any) -> NoReturn:
         self._refuse(

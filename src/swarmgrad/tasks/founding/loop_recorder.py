@@ -12,10 +12,10 @@ import pickle
 import sys
 import time
 import traceback
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import ExitStack, nullcontext, suppress
 from copy import copy
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import islice
 from pathlib import Path
 from types import FrameType
@@ -32,11 +32,12 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import describe
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.base import Machine
-from swarmgrad.tasks.custom.custom import script_has_loop
+from swarmgrad.tasks.custom.custom import packages_of, script_has_loop
 from swarmgrad.tasks.custom.loops import loops_of, with_loop
 from swarmgrad.tasks.factory import TaskFactory
 from swarmgrad.tasks.founding.loop_calls import Calls
 from swarmgrad.tasks.founding.loop_lists import redirect
+from swarmgrad.tasks.founding.loop_source import objection_to
 from swarmgrad.tasks.founding.scratch import confine
 from swarmgrad.tasks.generators import seeded_generators
 from swarmgrad.tasks.pytorch.accuracy import EXACT, FLOAT64
@@ -68,6 +69,8 @@ MOST_EXTRA_EPOCHS, EXTRA_SECONDS = 300, 20.0
 """A loop that outlasts the task's epochs is followed this far, since it may count steps instead."""
 RUNNING_ON_SECONDS = 5.0
 """How long the last epoch goes on after its compared steps."""
+SHORT_EPOCH_STEPS = 100
+"""An epoch of up to so many steps goes on to its end, since a last step with fewer batches matters there."""
 MOST_IDLE_BATCHES, MOST_ACCUMULATED = 8, 1024
 COMPARED_BATCHES = 16
 """So many batches show whether the loop has changed its sampler."""
@@ -87,7 +90,11 @@ class Step:
     scheduler_steps: int
     """How often the loop had stepped its scheduler by then."""
     momentum: float
+    rates: dict[str, float]
+    """Of each weight."""
     is_own_loop: bool
+    is_short: bool = False
+    """Whether it is on an epoch's last, short group of batches. The steps before it were not reported."""
     after: Arrays = field(default_factory=dict)
     changed: list[str] = field(default_factory=list)
     """The tensors that the run holds fixed, and that no longer have their first values."""
@@ -96,10 +103,10 @@ class Step:
 @dataclass
 class End:
     is_own_loop: bool
-    reason: str = ""
-    """Why the loop did not get through its epochs."""
-    is_fault: bool = False
-    """Whether the reason is one to refuse the script for."""
+    fault: str = ""
+    """Why the script is to be refused."""
+    is_late: bool = False
+    """Whether the time was up before the loop got through its epochs."""
 
 
 class Recorder:
@@ -112,6 +119,7 @@ class Recorder:
         self._epochs = int(given["epochs"])
         self._steps_in_an_epoch = max(LEAST_STEPS_IN_AN_EPOCH, STEPS // self._epochs)
         self._whole_steps = max(1, len(self._loader) // int(given["accumulate"]))
+        self._whole_batches = self._whole_steps * int(given["accumulate"])
         self._is_own_loop, self._began = True, time.monotonic()
         # In these modes PyTorch computes as usual, but draws the random numbers that the run would draw.
         self._draws = {"exact": EXACT.plain, "float64": FLOAT64.plain}.get(spec.arithmetic or "", nullcontext)
@@ -129,6 +137,10 @@ class Recorder:
         """Set once the last compared step is over. No later step is reported."""
         self._progress = self._unfinished = ""
         """How many batches of the last epoch the loop has taken, and has trained on, while more are left."""
+        self._short_group = max(0, len(self._loader) - self._whole_batches)
+        """The number of batches in an epoch's last group, if that is not whole."""
+        self._is_in_short_group = self._owes_short_step = False
+        self._scheduler_lag, self._has_cut_a_loader = 0, False
         self._has_run_out = False
         """Whether the loop came to the end of its `range`, and so did not stop early."""
         self._epoch_has_trained, self._deadline = False, self._began + 2 * SECONDS
@@ -138,10 +150,11 @@ class Recorder:
         self._before: Arrays = {}
         self._step: Step | None = None
 
-    def run(self, loop: Iterator[object], *, has_loop: bool) -> NoReturn:
+    def run(self, loop: Iterator[object], packages: Collection[str], *, has_loop: bool) -> NoReturn:
         if not has_loop:
             _move_off_zero(self._trained.values())
         self._send(self._values())
+        self._send(objection_to(loop, self._given, packages))
         self._attach()
         try:
             with seeded_generators(b"loop"), autocast_to_float32():
@@ -151,7 +164,10 @@ class Recorder:
         except (Exception, SystemExit) as error:
             frames = traceback.extract_tb(error.__traceback__)
             line = frames[min(1, len(frames) - 1)].lineno
-            self._end(f"line {line} failed: {describe(error)}")
+            if self._unfinished or self._epoch + self._epoch_has_trained < self._epochs:
+                if self._has_cut_a_loader:  # The loop may have needed all of its rows.
+                    self._end(is_late=True)
+                self._refuse(f"line {line} failed with {describe(error)}: mend the loop, or delete that line")
         self._finish()
 
     def _finish(self) -> NoReturn:
@@ -159,6 +175,7 @@ class Recorder:
         # Unless it is the only one, a step before a `break` is left out, since a checkpoint may be loaded.
         if self._steps == 1:
             self._leave_batch()
+        self._require_short_step()
         self._require_steps()
         if self._has_run_out:
             self._require_whole_epoch()
@@ -167,7 +184,19 @@ class Recorder:
         if (epochs > self._epochs and not counts_steps) or (epochs < self._epochs and self._has_run_out):
             own = count(epochs, "epoch")
             self._refuse(f"it has {own}, and the task {self._epochs:,}: give ScriptTask its `epochs`")
-        self._end("it ended" if epochs < self._epochs or self._unfinished else "")
+        if (epochs < self._epochs or self._unfinished) and not counts_steps and self._is_own_loop:
+            self._refuse(
+                f"it stops in epoch {epochs:,} of {self._epochs:,}, and a swarm runs them all: delete that "
+                "stop, and give ScriptTask the `epochs` that you want"
+            )
+        self._end()
+
+    def _require_short_step(self) -> None:
+        if self._owes_short_step:
+            self._refuse(
+                f"it takes no step on an epoch's last {count(self._short_group, 'batch')}, as a swarm does: "
+                "also step after the epoch's last batch, or choose an `accumulate` that divides len(loader)"
+            )
 
     def _require_whole_epoch(self) -> None:
         """A loop may stop for good at any time. But one that only leaves an epoch trains on other rows."""
@@ -241,7 +270,7 @@ class Recorder:
                 return self._pass()
             (loader := copy(loader)).num_workers = 0
             seconds = OTHER_LOADERS_SECONDS / self._epochs if self._epoch < self._epochs else 0
-            return _for_a_while(iterate(loader), seconds)
+            return self._for_a_while(iterate(loader), seconds)
 
         DataLoader.__iter__ = batches  # type: ignore[method-assign, assignment]
         if not isinstance(self._given["loader"], DataLoader):
@@ -252,6 +281,14 @@ class Recorder:
             if weight.requires_grad:
                 weight.register_post_accumulate_grad_hook(self._note_training)  # type: ignore[no-untyped-call]
 
+    def _for_a_while(self, batches: Iterator[Any], seconds: float) -> Iterator[Any]:
+        end = time.monotonic() + seconds
+        for batch in batches:
+            yield batch
+            if time.monotonic() > end:
+                self._has_cut_a_loader = True
+                return
+
     def _pass(self) -> Iterator[Any]:
         """It counts as an epoch if the loop trains on it, and not if it only takes a look or evaluates."""
         self._leave_batch()
@@ -260,11 +297,13 @@ class Recorder:
             self._refuse("it changes which rows its loader draws, which a swarm cannot follow")
         begin_any_epoch(self._loader)  # That sample has seeded the sampler's own generator.
         first_step, idle, self._has_skipped = self._steps, 0, False
-        # Loops differ in what they do with an epoch's last, short group of batches, so they get none.
-        batches = self._whole_steps * int(self._given["accumulate"])
         is_last = self._is_own_loop and self._epoch == self._epochs - 1
+        # A loop may carry a short group into its next epoch, so only the last epoch has one.
+        has_short_group = bool(self._short_group) and self._whole_steps <= SHORT_EPOCH_STEPS
+        batches = len(self._loader) if is_last and has_short_group else self._whole_batches
         for number, rows in enumerate(islice(self._loader.batch_sampler, batches), 1):
             self._progress = f"{number:,} of its {batches:,} batches" if is_last and number < batches else ""
+            self._is_in_short_group = number > self._whole_batches
             yield self._enter_batch(list(rows))
             idle = 0 if self._current is None else idle + 1
             self._has_skipped |= bool(idle)
@@ -273,7 +312,8 @@ class Recorder:
             is_late |= self._epoch >= self._epochs
             enough = self._steps - first_step >= (1 if is_late else self._steps_in_an_epoch)
             if enough and is_last and self._runs_on_until is None:
-                self._runs_on_until = min(time.monotonic() + RUNNING_ON_SECONDS, self._deadline)
+                seconds = math.inf if has_short_group else RUNNING_ON_SECONDS
+                self._runs_on_until = min(time.monotonic() + seconds, self._deadline)
                 self._calls.watch_rates_and_frozen_weights()
             may_run_on = is_last and time.monotonic() < (self._runs_on_until or 0)
             if (enough and not may_run_on) or idle >= MOST_IDLE_BATCHES:
@@ -290,10 +330,9 @@ class Recorder:
     def _enter_batch(self, rows: list[Any]) -> Any:
         is_late = self._steps and time.monotonic() > self._deadline
         if is_late or self._epoch > self._epochs + MOST_EXTRA_EPOCHS:
-            self._end("the time for this test was up" if self._epoch < self._epochs else "")
+            self._end(is_late=self._epoch < self._epochs)
         if len(self._parts) >= MOST_ACCUMULATED:
-            self._require_steps()
-            self._end(f"it went on for {MOST_ACCUMULATED:,} batches without a step")
+            self._refuse(f"it goes on for {MOST_ACCUMULATED:,} batches without a step: mend the loop")
         if not self._parts:
             self._before = self._values()
         self._current = Part(rows, derive("loop", self._batches))
@@ -308,7 +347,7 @@ class Recorder:
         if step := self._step:
             self._step, step.after = None, self._values()
             step.changed = [name for name, (x, first) in self._fixed.items() if x.fingerprint() != first]
-            if step.epoch < self._epochs and self._runs_on_until is None:
+            if step.epoch < self._epochs and self._runs_on_until is None and not step.is_short:
                 self._send(step)
 
     def _note_training(self, *_: object) -> None:
@@ -319,8 +358,9 @@ class Recorder:
                     "and leave unwanted rows out of the data set"
                 )
             if not self._epoch_has_trained:
+                self._require_short_step()
                 self._require_whole_epoch()
-            self._unfinished = self._progress
+            self._unfinished, self._owes_short_step = self._progress, self._is_in_short_group
             self._parts.append(self._current)
             self._current, self._epoch_has_trained = None, True
 
@@ -337,9 +377,30 @@ class Recorder:
         gradients = {name: _array(x.grad) for name, x in self._trained.items() if x.grad is not None}
         group = self._given["optimizer"].param_groups[0]
         kept = float(group["betas"][0] if "betas" in group else group["momentum"])
-        place = self._calls.scheduler_steps
-        self._step = Step(self._epoch, self._parts, self._before, gradients, place, kept, self._is_own_loop)
-        self._parts, self._steps, self._has_run_out = [], self._steps + 1, False
+        rates = {
+            x: float(each["lr"]) for each in self._given["optimizer"].param_groups for x in each["params"]
+        }
+        self._step = Step(
+            self._epoch, self._parts, self._before, gradients, self._calls.scheduler_steps, kept,
+            {name: rates.get(weight, 0.0) for name, weight in self._trained.items()},
+            self._is_own_loop, self._owes_short_step,
+        )  # fmt: skip
+        self._require_scheduler_in_step()
+        if self._owes_short_step:  # The loop may take it after its last batch, and then end.
+            self._send(replace(self._step, after=self._values()))
+        self._parts, self._steps, self._has_run_out, self._owes_short_step = [], self._steps + 1, False, False
+
+    def _require_scheduler_in_step(self) -> None:
+        """In the steps that are no longer compared, it must keep the pace that those have shown."""
+        by_epoch = self._given["schedule_by_epoch"]
+        lag = (self._epoch if by_epoch else self._steps) - self._calls.scheduler_steps
+        is_watched = self._runs_on_until is not None and not (by_epoch and self._epoch >= self._epochs)
+        if self._given["scheduler"] and is_watched and lag != self._scheduler_lag:
+            self._refuse(
+                f"it changes how often it steps its scheduler by step {self._steps + 1:,}: "
+                "step it always, and let the scheduler itself hold the rate"
+            )
+        self._scheduler_lag = lag
 
     def _sample_of_batches(self) -> str:
         return repr((len(self._loader), batches_of(self._loader, b"sample", 0, COMPARED_BATCHES)))
@@ -352,11 +413,11 @@ class Recorder:
         self._out.flush()
 
     def _refuse(self, reason: str) -> NoReturn:
-        self._end(reason, is_fault=True)
+        self._end(reason)
 
-    def _end(self, reason: str = "", *, is_fault: bool = False) -> NoReturn:
+    def _end(self, fault: str = "", *, is_late: bool = False) -> NoReturn:
         """No more of the script runs, not even a `finally` clause."""
-        self._send(End(self._is_own_loop, reason, is_fault))
+        self._send(End(self._is_own_loop, fault, is_late))
         os._exit(0)
 
 
@@ -381,14 +442,6 @@ def _array(tensor: Tensor | None) -> NDArray[np.float32]:
     if tensor is None:
         return np.array(math.nan, np.float32)
     return tensor.detach().to_dense().to("cpu", torch.float32).numpy().copy()
-
-
-def _for_a_while(batches: Iterator[Any], seconds: float) -> Iterator[Any]:
-    end = time.monotonic() + seconds
-    for batch in batches:
-        yield batch
-        if time.monotonic() > end:
-            return
 
 
 def _take_fixed_tensors(model: nn.Module, spec: TaskSpec, machine: Machine) -> None:
@@ -427,4 +480,4 @@ def main() -> NoReturn:
     _take_fixed_tensors(given["model"], spec, machine)
     has_loop = script_has_loop(spec.name)
     confine(scratch)
-    Recorder(given, spec, out).run(loop, has_loop=has_loop)
+    Recorder(given, spec, out).run(loop, packages_of(spec.name, spec.code_digest), has_loop=has_loop)

@@ -4,9 +4,9 @@ The script's own sampler lists each epoch, with a seed that all peers share. The
 all epochs, and its ledger deals each number once.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence, Sized
 from itertools import islice
-from typing import Any
+from typing import Any, cast
 
 from torch.utils.data import (
     BatchSampler,
@@ -56,6 +56,16 @@ def batches_of(loader: DataLoader[Any], epoch: bytes, first: int, count: int) ->
                 sampler.rank = rank
             found += map(list, islice(loader.batch_sampler or (), first, first + count))
     return found
+
+
+def rows_of(loader: DataLoader[Any]) -> Sequence[Any]:
+    """The rows among which its sampler chooses, each once."""
+    sampler = _sampler(loader)
+    if isinstance(sampler, SubsetRandomSampler):
+        return sampler.indices
+    if isinstance(sampler, STOCK):
+        return range(len(cast(Sized, loader.dataset)))
+    return [row for batch in loader.batch_sampler or () for row in batch]
 
 
 def devices_of(loader: DataLoader[Any]) -> int:

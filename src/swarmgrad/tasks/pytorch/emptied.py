@@ -18,6 +18,10 @@ _ARITHMETIC = "add sub mul truediv floordiv mod pow"
 _OTHER_USES = "bool float int index round abs neg lt le gt ge eq ne format str repr iter getitem array"
 
 
+class OptimizerInUse(HiddenState):
+    pass
+
+
 class Emptied:
     """From now on, any use of these objects, or of a group that the script has kept, raises an error."""
 
@@ -30,16 +34,19 @@ class Emptied:
     @contextmanager
     def restored(self) -> Iterator[None]:
         """Gives the objects their contents back for a while, so that the schedule can be recorded."""
+        self.restore()
+        try:
+            yield
+        finally:
+            self._empty()
+
+    def restore(self) -> None:
         for group, settings in zip(self._groups, self._settings, strict=True):
             group.update(settings)
         for name, part in self._parts.items():
             part.__class__, attributes = self._contents.pop(name)
             vars(part).update(attributes)
             attributes.clear()  # Another reference to the optimizer's state would pass for the script's.
-        try:
-            yield
-        finally:
-            self._empty()
 
     @contextmanager
     def unused(self) -> Iterator[None]:
@@ -85,7 +92,7 @@ class Emptied:
 
 
 def _refusal(use: str) -> HiddenState:
-    return HiddenState(
+    return OptimizerInUse(
         f"the script's setup, loss, data or metrics use its {use}, which no peer keeps up to date: "
         "use the optimizer and the scheduler only in a loop that comes after `yield ScriptTask(...)`, "
         "and count steps in a float32 buffer"

@@ -2,7 +2,7 @@
 
 import math
 import warnings
-from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence, Sized
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from typing import Any, NamedTuple, SupportsFloat, cast
 
@@ -23,8 +23,15 @@ from swarmgrad.tasks.draws import draw_integers
 from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.exact.device_test import fingerprint
 from swarmgrad.tasks.factory import Setup
-from swarmgrad.tasks.pytorch.dealing import batches_of, collate, devices_of, replaces_rows, require_stock
-from swarmgrad.tasks.pytorch.emptied import Emptied, without_steps
+from swarmgrad.tasks.pytorch.dealing import (
+    batches_of,
+    collate,
+    devices_of,
+    replaces_rows,
+    require_stock,
+    rows_of,
+)
+from swarmgrad.tasks.pytorch.emptied import Emptied, OptimizerInUse, without_steps
 from swarmgrad.tasks.pytorch.examples import values_in
 from swarmgrad.tasks.pytorch.padded_positions import keep_padded_positions
 from swarmgrad.tasks.pytorch.ready_batches import Batches, as_loader
@@ -120,6 +127,7 @@ class ScriptTask(TorchTask[nn.Module]):
         weights = {name: slot.tensor for name, slot in self._slots.items() if slot.trainable}
         self._first = {name: weight.detach().to("cpu", copy=True) for name, weight in weights.items()}
         self._emptied = Emptied(optimizer, scheduler) if setup.strict else None
+        self._always_uses_optimizer: bool | None = None
 
     def optimizer(self) -> OptimizerSpec:
         for kind in self._loader_kinds:
@@ -214,6 +222,23 @@ class ScriptTask(TorchTask[nn.Module]):
             return b""  # A bad record.
         return fingerprint(x for each in examples for x in values_in(each)).encode()
 
+    def refuse_omissions(self, packages: Collection[str]) -> None:
+        """The test against the loop shows what the script means."""
+
+    def _read_by_batches(self) -> dict[str, object]:
+        return {"model": self._model, "loss": self._own_loss, "loader": self._loader}
+
+    def row_digests(self, most: int | None = None) -> Iterator[str]:
+        for loader in self._loader, self._validation:
+            rows = rows_of(loader)
+            for row in rows[:: 1 + len(rows) // most] if most else rows:
+                try:
+                    with seeded(b"row", self.device):
+                        found = fingerprint(values_in(collate(loader, [row])))
+                except Exception:  # A bad record.
+                    found = ""
+                yield found
+
     def _loss(self, examples: Any) -> Tensor:
         loss: object = self._own_loss(examples)
         # Validation also takes a plain number, and a script of a stored run may yield its loss in parts.
@@ -241,6 +266,29 @@ class ScriptTask(TorchTask[nn.Module]):
             return super()._trial_batch(seed, share, backward=backward)
         finally:
             self._is_trial = False
+
+    def _add_gradient(self, point: Tensor, seed: bytes, share: float, out: Sequence[Tensor] | None) -> None:
+        """A migrated script may look at its optimizer, if it did so in the batches that founded its run.
+
+        Those showed that it does no harm. A peer's first gradient, in the test of its machine, is one.
+        """
+        if self._strict or not self.revised or self._always_uses_optimizer:
+            return super()._add_gradient(point, seed, share, out)
+        emptied = Emptied(self._optimizer, self._scheduler)
+        try:
+            with emptied.unused():
+                super()._add_gradient(point, seed, share, out)
+            self._always_uses_optimizer = False
+            return None
+        except OptimizerInUse:
+            if self._always_uses_optimizer is False:
+                raise
+        finally:
+            emptied.restore()
+        self._always_uses_optimizer = True
+        for part in out or ():
+            part.zero_()
+        return super()._add_gradient(point, seed, share, out)
 
     def _add_passes(self, *arguments: Any) -> None:
         with self._without_optimizer(), without_steps(self._model) if self.revised else nullcontext():

@@ -63,6 +63,15 @@ def find_slots(model: nn.Module) -> dict[str, Slot]:
     return {next(iter(slot.places)): slot for slot in slots.values()}
 
 
+def needing_float64(model: nn.Module) -> list[str]:
+    """The tensors that a model keeps in float64 beside narrower weights, and that float32 would change."""
+    if any(weight.requires_grad and weight.dtype == torch.float64 for weight in model.parameters()):
+        return []
+    named = itertools.chain(model.named_parameters(), model.named_buffers())
+    wide = ((name, x) for name, x in named if x.dtype == torch.float64 and x.layout == torch.strided)
+    return [name for name, x in wide if not (x.is_meta or ((x.float() == x) | x.isnan()).all())]
+
+
 def kept_in_evaluation(model: nn.Module) -> list[nn.Module]:
     """The modules that were put in evaluation mode so that they would train in it.
 

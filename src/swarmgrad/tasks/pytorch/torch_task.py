@@ -3,9 +3,9 @@
 import math
 import os
 import warnings
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, partial
 from itertools import islice
 from typing import Generic, SupportsFloat, TypeVar, get_args
@@ -19,6 +19,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import Role, TensorSpec
 from swarmgrad.tasks.base import HELD_OUT, HiddenState, Task, Vector
 from swarmgrad.tasks.checksums import raw_bytes
+from swarmgrad.tasks.custom.reach import Reach
 from swarmgrad.tasks.draws import draw_integers
 from swarmgrad.tasks.exact import ExactMode
 from swarmgrad.tasks.exact.device_test import prove
@@ -38,6 +39,7 @@ from swarmgrad.tasks.pytorch.experts import kinds_of_hidden
 from swarmgrad.tasks.pytorch.float64 import is_widening, widening
 from swarmgrad.tasks.pytorch.half_precision import autocast_to_float32, in_bfloat16, refuse_half_precision
 from swarmgrad.tasks.pytorch.stale_views import FirstMemory, filled
+from swarmgrad.tasks.pytorch.tables import tables_in
 from swarmgrad.tasks.pytorch.torch_random import seeded
 from swarmgrad.tasks.pytorch.torch_roles import find_roles, is_fused_zero_point
 from swarmgrad.tasks.pytorch.torch_state import (
@@ -46,6 +48,7 @@ from swarmgrad.tasks.pytorch.torch_state import (
     hidden_matrices,
     keep_in_evaluation,
     kept_in_evaluation,
+    needing_float64,
     tensor_digest,
 )
 from swarmgrad.tasks.pytorch.torch_totals import backward_into
@@ -63,13 +66,15 @@ class Batch:
     seed: bytes
     share: float
     device: torch.device
+    _draws: list[int] = field(default_factory=list, repr=False, compare=False)
 
     def size(self, full: int) -> int:
         """How many examples this peer takes, where a peer at full speed takes `full`."""
         return math.ceil(full * self.share)
 
     def indices(self, full: int, population: int) -> Tensor:
-        """`size(full)` seeded indices below `population`, drawn with replacement."""
+        """`size(full)` seeded indices below `population`, drawn with replacement. Call it only once."""
+        self._draws.append(population)
         return torch.from_numpy(draw_integers("batch indices", self.seed, self.size(full), population))
 
 
@@ -102,6 +107,9 @@ class TorchTask(Task, Generic[Model]):
         self._build_seed = derive("build", setup.seed)
         self._batch_loss = batch_loss
         self._held_out_loss = held_out_loss
+        self._last_batch = Batch(b"", 0, self.device)
+        self._narrowed: list[str] = []
+        """The tensors whose values were built in float64, and that float32 cannot hold."""
         self._model = self._build_on_cpu().to(self.device)
         self._in_evaluation = kept_in_evaluation(self._model)
         self._has_own_modes = not self._is_built_in and any(
@@ -185,6 +193,13 @@ class TorchTask(Task, Generic[Model]):
     def widen(self) -> None:
         self.in_float64 = True
 
+    def digests_of_tables(self, packages: Collection[str]) -> dict[str, str]:
+        shipped = [slot.tensor for slot in self._slots.values()]
+        return tables_in(Reach(self._read_by_batches(), packages), shipped)
+
+    def _read_by_batches(self) -> dict[str, object]:
+        return {"model": self._model, "batch_loss": self._batch_loss}
+
     def test_device(self) -> None:
         if self._exact:
             prove(self.device)
@@ -243,6 +258,31 @@ class TorchTask(Task, Generic[Model]):
                     f"the task keeps a view of {name!r} in a file's shared or read-only mapping, which would "
                     "not follow training in a swarm: give the model a clone of that tensor"
                 )
+
+    def refuse_omissions(self, packages: Collection[str]) -> None:
+        own = {id(slot.tensor) for slot in self._slots.values()}
+        for name, value in Reach(self._read_by_batches(), packages).objects.values():
+            if (
+                isinstance(value, Tensor)
+                and id(value) not in own
+                and value.is_leaf
+                and value.grad is not None
+            ):
+                raise UserError(
+                    f"`{name.replace('._parameters', '').replace('._modules', '')}` gets a gradient, and "
+                    "would never learn, since it is outside the model: make it a part of the model, or "
+                    "call requires_grad_(False) on it"
+                )
+        if self._narrowed:
+            raise UserError(
+                f"a swarm keeps the model in float32, which would round {self._narrowed[0]!r}: call float() "
+                "on it if that does no harm, or keep it outside the model"
+            )
+        if len(self._last_batch._draws) > 1:
+            raise UserError(
+                "a batch calls `batch.indices` twice, which repeats its draws: call it once and keep the "
+                "result, and take any further draws from torch.randint"
+            )
 
     def recompute_activations(self, wanted: bool) -> None:
         """Save memory by activation checkpointing, or stop that, if the task can without changing a bit."""
@@ -463,7 +503,8 @@ class TorchTask(Task, Generic[Model]):
         self._begin_training()
         if self.keeps_modes and self._in_evaluation:
             keep_in_evaluation(self._model, self._in_evaluation, by_method=self.revised)
-        return self._batch_loss(self._model, Batch(seed, share, self.device))
+        self._last_batch = Batch(seed, share, self.device)
+        return self._batch_loss(self._model, self._last_batch)
 
     def _loss_parts(self, seed: bytes, share: float) -> Iterator[Tensor]:
         loss = self._training_loss(seed, share)
@@ -505,7 +546,9 @@ class TorchTask(Task, Generic[Model]):
 
     def _build_on_cpu(self) -> Model:
         with seeded(self._build_seed, torch.device("cpu")):
-            return self._build().float()
+            model = self._build()
+        self._narrowed = needing_float64(model)
+        return model.float()
 
     def _views(self, vector: Tensor) -> dict[str, Tensor]:
         entries = self._with_role("trained", "averaged")
