@@ -239,6 +239,17 @@ def test_the_data_counts_after_the_runs_end_too_since_a_successor_needs_it(start
     assert "of its shards. Keep its folder" in said if share < 1 else said == ""
 
 
+def test_a_shard_that_the_disk_cannot_show_just_now_is_still_owed(start):
+    swarm = start([1.1])
+    source, keeper = swarm.hosts
+    assert swarm.trains(5)
+    swarm.crash(source)
+    (swarm.folder_of(keeper) / min(swarm.names)).unlink()
+    (path := swarm.shards / min(swarm.names)).unlink()
+    path.symlink_to(path)  # Even its size cannot be read.
+    assert "a sound copy of 1 of its shards" in leave(swarm, source)
+
+
 def test_a_limit_that_is_reached_during_a_handover_ends_it(start):
     swarm = start([0.03] * 2)
     source = swarm.hosts[0]

@@ -129,8 +129,14 @@ class Shelf:
         found = []
         with suppress(FileNotFoundError, NotADirectoryError):
             for entry in os.scandir(self._folder):
-                with suppress(ValueError, OSError):
-                    found.append((entry.stat().st_mtime, bytes.fromhex(entry.name), entry.stat().st_size))
+                with suppress(ValueError):
+                    name = bytes.fromhex(entry.name)
+                    try:
+                        found.append((entry.stat().st_mtime, name, entry.stat().st_size))
+                    except FileNotFoundError:
+                        continue
+                    except OSError:
+                        found.append((0, name, 0))  # It is there, and may be a last copy.
         return OrderedDict((name, footprint(size)) for _, name, size in sorted(found))
 
     @cached_property
