@@ -9,4 +9,4 @@
 **Open.** It still takes an upgrade step. The organizer founds a successor with `arithmetic = "float64"`, and the members join with the line that `init` prints. The same four peers then went from step 169 to beyond 328.
 Two ways to one run were weighed, and not built. If all follow the organizer, the other kind fails its test and the quorum is lost all the same. If the run file has no references, unlike machines get marked for honest gradients. Only float64 lets both kinds work, and its references also differ in their last digits, so one member must found it.
 
-**Test.** The expected failure `test_unlike_processors_migrate_a_plain_run_alike` in `tests/migration/test_same_run.py`. Peers no longer look for other migrations, so they no longer name the cure. The manual does.
+**Test.** The expected failure `test_unlike_processors_migrate_a_plain_run_alike` in `tests/migration/test_same_run.py`. Peers no longer look for other migrations, so they no longer name the cure. `migrate` names it for every plain run of formats 3 to 5.

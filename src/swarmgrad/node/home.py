@@ -79,7 +79,12 @@ class Home:
             raise UserError(f"{self.path} is not a peer's folder: it has no {path.name}") from None
 
     def locked(self) -> AbstractContextManager[None]:
-        """Takes the lock that a running peer holds on its packs."""
+        """Takes the lock that a running peer holds on its packs, for a command that changes the folder."""
+        if os.geteuid() == 0 and self.key_file.exists() and (owner := self.key_file.stat().st_uid):
+            raise UserError(
+                f"{self.path} belongs to user {owner}, whose peer could not use files that root writes: "
+                f"run this with `sudo -u '#{owner}'`, or take the folder over with `chown -R`"
+            )
         taken = f"a peer is running in {self.path}: stop it, or choose another --home"
         return lock_directory(self.packs, taken) if self.packs.is_dir() else nullcontext()
 

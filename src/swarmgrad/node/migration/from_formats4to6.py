@@ -22,7 +22,7 @@ from swarmgrad.node.inspect.salvage import Course
 from swarmgrad.node.migration.old_runs import FOLLOW, OldRun, measure_first_loss, todays_run
 from swarmgrad.node.migration.single_steps import single_steps
 from swarmgrad.node.storage.shelf import Shelf
-from swarmgrad.node.succession.changes import changed_settings
+from swarmgrad.node.succession.changes import changed_settings, dropping
 from swarmgrad.node.succession.source import FirstModel, prune_to
 from swarmgrad.numeric.braking import widening, with_brakes
 from swarmgrad.numeric.model import Model
@@ -68,11 +68,11 @@ class Formats4To6(OldRun):
     def task(self) -> Task:
         return Shelf(self._shards).load_task(self.run.task)
 
+    def task_of(self, run: Run) -> Task:
+        return self.task if run.task.has_data_of(self.run.task) else Shelf(self._shards).load_task(run.task)
+
     def _initial(self, _: object) -> Vector:
-        first = self.run.founded.task
-        return (
-            self.task if first.has_data_of(self.run.task) else Shelf(self._shards).load_task(first)
-        ).initial()
+        return self.task_of(self.run.founded).initial()
 
     def model_at(self, step: int) -> Model | None:
         model = self.models.latest(step) if step <= self.steps else None
@@ -129,6 +129,19 @@ class Formats4To6(OldRun):
         yield from changed_settings(
             replace(own, calibration=replace(own.calibration, radius=self._radius())), successor
         )
+        yield from self.dropped(successor)
+
+    def dropped(self, successor: Run, *, only_agreed: bool = False) -> Iterator[str]:
+        if not (isinstance(self.folder, format6.Folder) and (found := self.folder.pending())):
+            return
+        (pending, version), motion = found, found[0].motion
+        changes = [*changed_settings(self.run, todays_run(version.fields))]
+        # The pause that comes before a migration ends with it anyway.
+        changes += ["the run pauses"] * (motion.then == "pause" and motion.at is not None)
+        changes += ["the run ends"] * (motion.then == "end")
+        is_ahead = successor.start <= self.steps or successor.start < (pending.at or 0)
+        if changes and is_ahead and (pending.passed or not only_agreed):
+            yield dropping(motion.number, changes) + (f", after step {pending.at:,}" if pending.at else "")
 
     def unaccepted(self, successor: Run) -> list[str]:
         return [] if self._accepted(self.run, self.run_id) is self.run else list(self.changes(successor))
@@ -171,16 +184,12 @@ class Formats4To6(OldRun):
         )
 
     def _calibration(self, model: Model) -> Calibration:
-        """The tests of a machine stay, unless their arithmetic or the parameters that they need are gone."""
+        """The tests of a machine stay, unless their arithmetic, their parameters or their task are gone."""
         run, first = self.run, self.run.calibration
         radius = self._radius() if model.step == self.steps else first.radius
         kept = replace(first, initial_digest=model.state_hash(), radius=radius)
         has_point = run.task.portable_initial or model.step == run.start
-        if (
-            self.folder.format == format6.Folder.format
-            and has_point
-            and run.task.has_data_of(run.founded.task)
-        ):
+        if self.folder.format == format6.Folder.format and has_point and run.task == run.founded.task:
             return kept
         point, batch = (
             reference_point(self.task, model.parameters, trained=model.step > 0),

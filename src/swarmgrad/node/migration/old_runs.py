@@ -71,6 +71,10 @@ class OldRun(Source):
     @abstractmethod
     def task(self) -> Task: ...
 
+    def task_of(self, run: Run) -> Task:
+        """That of one of the run's versions."""
+        return self.task
+
     @abstractmethod
     def _latest(self) -> Model | None: ...
 
@@ -94,9 +98,13 @@ class OldRun(Source):
         """
 
     def origin(self, step: int, task: TaskSpec, seed: int) -> Origin:
-        """A migration changes no data, so the successor's task and seed do not matter."""
-        given = self.folder.hand_on(step)
-        return origin_from(given, self.run.task, self.run.seed, self.rules.workload.step_batches)
+        """A migration changes no data, so of the successor only the length of a round matters."""
+        given, own = self.folder.hand_on(step), replace(self.run.task, local_steps=task.local_steps)
+        return origin_from(given, own, self.run.seed, self.rules.workload.step_batches)
+
+    def dropped(self, successor: Run, *, only_agreed: bool = False) -> Iterator[str]:
+        """The pending amendment, unless it may have taken effect in steps that this folder lacks."""
+        yield from ()
 
     def unaccepted(self, successor: Run) -> list[str]:
         """What the successor keeps of amendments that the folder's owner has not agreed to."""

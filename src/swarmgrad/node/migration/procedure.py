@@ -116,11 +116,19 @@ def _found(home: Home, consent: Consent, at_step: int | None, lender: Home) -> N
             )
         run, first_checkpoint = old.successor(at_step)
         unaccepted, place_step = old.unaccepted(run), old.folder.hand_on(run.start).place_step
+        agreed, dropped = [*old.dropped(run, only_agreed=True)], [*old.dropped(run)]
     if at_step not in (None, run.start):
         advice = "run `swarmgrad migrate`, and leave out --at-step"
         raise UserError(f"the migration would start after step {run.start}: {advice}")
+    if agreed and at_step is None:
+        raise UserError(
+            f"the voters have agreed to what a migration cannot keep, as {agreed[0]}. Let it take effect "
+            f"with the earlier release, or drop it with --at-step {run.start} and propose it again afterwards"
+        )
     if unaccepted:
         consent(["it keeps amendments that you have not accepted", *unaccepted])
+    for line in dropped:
+        say(f"The migration begins a new ledger, so {line}.")
     if place_step is not None:
         say(_about_place(place_step, run.start))
     if run.start < old.steps:

@@ -127,7 +127,7 @@ def changed_settings(old: Run, new: Run) -> Iterator[str]:
         yield "the model's table of tensors is new"
     if replaces_model(old.task, new.task):
         yield "files that may hold the model are new"
-    if not new.task.has_batches_of(old.task):
+    if not (new.task.has_batches_of(old.task) or new.task.is_script_on_files_of(old.task)):
         yield "the data is new"
         yield from _changed_batches(old.task.dataset, new.task.dataset)
     elif old.task.data_shards != new.task.data_shards:
@@ -163,8 +163,11 @@ def dropped_amendment(view: View, last_step: int) -> Iterator[str]:
     """The pending one, unless it may have taken effect after this view and by the run's `last_step`."""
     pending = view.state.amendments.pending
     if pending and (last_step <= view.state.training.step or last_step < (pending.at or 0)):
-        changes = "; ".join(changes_by(view, pending.motion))
-        yield f"it drops amendment {pending.motion.number}, which was pending: {changes}"
+        yield dropping(pending.motion.number, changes_by(view, pending.motion))
+
+
+def dropping(number: int, changes: Sequence[str]) -> str:
+    return f"it drops amendment {number}, which was pending: {'; '.join(changes)}"
 
 
 def _weaker_tests(old: Run, new: Run) -> list[str]:

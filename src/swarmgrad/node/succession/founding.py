@@ -2,6 +2,7 @@
 
 import dataclasses
 from collections.abc import Callable, Collection
+from math import inf
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -11,11 +12,12 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import has_given_up
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.inspect.salvage import model_to_found_on
+from swarmgrad.node.inspect.salvage import course_of, model_to_found_on
 from swarmgrad.node.sectors import read_despite_errors
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup.founding import Charter, Inheritance, check_statistics, found, settle
 from swarmgrad.node.storage.shelf import Shelf, is_right
+from swarmgrad.node.succession.epochs import with_epochs_kept
 from swarmgrad.node.succession.following import lacked_steps
 from swarmgrad.node.succession.room import make_room
 from swarmgrad.node.succession.source import Current
@@ -46,8 +48,8 @@ def found_successor(
 ) -> tuple[Run, list[Blob]]:
     """The successor, with this peer as its organizer, and its first checkpoint. `shards` has its data.
 
-    `at_step` is the owner's consent to leave out later steps that the folder cannot reach, or whose loss has
-    blown up. `charter_after` is given the step at which the successor starts.
+    `at_step` is the owner's consent to leave out the later steps. `charter_after` is given the step at which
+    the successor starts.
     """
     run, old = source.view.run, source.reader.home
     key, keys = old.identity().key, [member.key for member in source.members]
@@ -65,8 +67,9 @@ def found_successor(
     origin = _with_roll(source.origin(model.step, task, charter.seed), me, without)
     if rules.planned_peers != run.rules.planned_peers:
         origin = replace(origin, invited=max(origin.invited, rules.planned_peers - len(keys)))
-    _check_can_continue(charter, run, origin)
     _check_data(task, old, shards)
+    origin = with_epochs_kept(origin, (source.view_after(model.step) or source.view).run, charter, shards)
+    _check_can_continue(charter, run, origin)
     founders = list(source.members)
     founders[me] = replace(founders[me], address=settings.address)
     parameters, *moments = model.arrays
@@ -99,6 +102,10 @@ def move_in(old: Home, home: Home, successor: Run, first_checkpoint: list[Blob],
 
 def _model_to_start_from(reader: Reader, at_step: int | None) -> BoundedModel:
     _, latest, saved = reader.latest()
+    if at_step is not None and reader.run.start <= at_step < latest.step:
+        chosen = reader.model_at(at_step)
+        if course_of(reader, reader.task).loss(chosen) < inf:
+            return chosen
     model = model_to_found_on(reader, latest, at_step, gave_up=has_given_up(reader.home))
     if model is latest and model.step < saved and at_step != model.step:
         raise UserError(
@@ -146,8 +153,9 @@ def _check_can_continue(charter: Charter, run: Run, origin: Origin) -> None:
     step, place = origin.step, origin.place
     if total := charter.rules.workload.total_batches:
         if total <= (used := place.next - len(place.returned)):
+            whose = "the script's " * bool(charter.task.script_optimizer)
             raise UserError(
-                f"the run has used {used:,} batches already: raise `epochs`, which counts them all"
+                f"the run has used {used:,} batches already: raise {whose}`epochs`, which counts them all"
             )
     elif charter.steps <= step:
         taken = step * (charter.task.local_steps if charter.task.counts_gradients else 1)
@@ -155,6 +163,8 @@ def _check_can_continue(charter: Charter, run: Run, origin: Origin) -> None:
     if charter.task.has_rounds != run.task.has_rounds:
         kept = "over 1" if run.task.has_rounds else "at 1"
         raise UserError(f"rounds can neither begin nor end during training: keep `local_steps` {kept}")
+    if (was := _adapter_scale(run.task)) != _adapter_scale(charter.task) and was and step:
+        raise UserError("another `alpha` or `rank` would rescale the trained adapter: keep both under `lora`")
     optimizer = charter.swarms_optimizer
     if optimizer.name != run.optimizer.name:
         raise UserError(f"the optimizer's state is that of {run.optimizer.name}: keep that optimizer")
@@ -162,6 +172,11 @@ def _check_can_continue(charter: Charter, run: Run, origin: Origin) -> None:
         raise UserError("the momentum cannot change its size during training: keep `short_momentum`")
     if bool(optimizer.average_decay) != bool(run.optimizer.average_decay):
         raise UserError("a moving average can neither begin nor end during training: keep `average_decay`")
+
+
+def _adapter_scale(task: TaskSpec) -> float | None:
+    lora = task.options.get("lora") if task.name == "hf" else None
+    return lora["alpha"] / lora["rank"] if lora else None
 
 
 def _check_data(task: TaskSpec, old: Home, shards: Path) -> None:

@@ -80,12 +80,15 @@ Opener = Callable[[Home, Home], Source]
 
 
 def for_task(origin: Origin, source: Run, task: TaskSpec, seed: int) -> Origin:
-    """New data begins at its first batch. Credit counts batches, which may now have another size."""
+    """New data begins at its first batch. Credit counts batches or rounds, which may have another size."""
     if not source.keeps_data(task, seed):
         origin = replace(origin, data_since=origin.step, place=Place())
-    if (old := source.task.batch_tokens) and (new := task.batch_tokens):
-        origin = replace(origin, credit={peer: count * old // new for peer, count in origin.credit.items()})
-    return origin
+    elif task.dataset != source.task.dataset:  # A script's, whose batches have other numbers.
+        origin = replace(origin, place=replace(origin.place, remainder=None))
+    old, new = source.task.local_steps, task.local_steps
+    if source.task.batch_tokens and task.batch_tokens:
+        old, new = old * source.task.batch_tokens, new * task.batch_tokens
+    return replace(origin, credit={peer: count * old // new for peer, count in origin.credit.items()})
 
 
 class Current(Source):

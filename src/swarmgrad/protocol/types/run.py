@@ -186,6 +186,12 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
         """Whether it trains on the same data, which then keeps its place in the epoch."""
         return self.dataset == other.dataset and bool(self.dataset or self.data_shards == other.data_shards)
 
+    def is_script_on_files_of(self, other: "TaskSpec") -> bool:
+        """A script's dataset only numbers the batches of all its epochs, so its files tell its data."""
+        return (
+            bool(self.script_optimizer and other.script_optimizer) and self.data_shards == other.data_shards
+        )
+
 
 class Calibration(Struct, frozen=True, forbid_unknown_fields=True):
     """What the founder measured on the task."""
@@ -387,7 +393,7 @@ class Run(Struct, frozen=True, forbid_unknown_fields=True):
 
     def keeps_data(self, task: TaskSpec, seed: int) -> bool:
         """Whether a successor with this task and seed goes on from this run's place in the data."""
-        return seed == self.seed and task.has_batches_of(self.task)
+        return task.is_script_on_files_of(self.task) or (seed == self.seed and task.has_batches_of(self.task))
 
     def is_source(self, key: bytes) -> bool:
         """Whether the peer with this key keeps all the data."""

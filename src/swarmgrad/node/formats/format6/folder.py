@@ -18,7 +18,7 @@ from swarmgrad.node.formats import dealing
 from swarmgrad.node.formats.damage import Damage
 from swarmgrad.node.formats.folder import OldFolder
 from swarmgrad.node.formats.format6 import seals
-from swarmgrad.node.formats.format6.amendments import Version, versions
+from swarmgrad.node.formats.format6.amendments import Edition, Pending, Version, versions
 from swarmgrad.node.formats.format6.records import FORMAT, Run
 from swarmgrad.node.formats.format6.state import State, first_state
 from swarmgrad.node.formats.format6.training import CREDIT
@@ -44,7 +44,7 @@ class Folder(OldFolder):
         initial: Initializer | None = None,
         verifier: Verifier | None = None,
     ) -> None:
-        run_file = read_whole(path / "run.bin")
+        run_file = self._run_file = read_whole(path / "run.bin")
         self.path, self.run_id, self._run = path, digest(run_file), decode(run_file, Run)
         run: Run = self._run
         require(run.format == FORMAT, f"{path} has format {run.format}, and not {FORMAT}")
@@ -97,6 +97,14 @@ class Folder(OldFolder):
     def version_of(self, step: int) -> Version:
         """The settings with which this step was taken, or was to be taken."""
         return next((each for each in reversed(self.versions) if each.after < step), self.versions[0])
+
+    def pending(self) -> tuple[Pending, Version] | None:
+        """The amendment that has yet to take effect, and the settings that it would give."""
+        record = self._state.amendments
+        if (pending := record.pending) is None:
+            return None
+        edition = Edition(pending.motion.number, self.steps, pending.motion.change)
+        return pending, versions(self._run_file, [*record.editions, edition])[-1]
 
     def roll(self) -> Roll:
         return self._state.membership.roll(self._run, self.link.voters, self._step_voters)

@@ -1,0 +1,52 @@
+"""A script's place in its epochs, for a successor whose epochs have another number of batches."""
+
+from contextlib import chdir
+from fractions import Fraction
+from math import ceil
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from swarmgrad.errors import UserError
+from swarmgrad.node.setup.founding import Charter
+from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.protocol.types.run import Origin, Place, Run, TaskSpec
+
+
+def with_epochs_kept(origin: Origin, run: Run, charter: Charter, shards: Path) -> Origin:
+    """The script counts all its epochs, so those that `run` has taken must not come again, or be skipped."""
+    old, new = run.task, charter.task
+    if not (origin.place.next and new.is_script_on_files_of(old)) or _build_of(old) == _build_of(new):
+        return origin
+    before, after = _epoch(old, shards), _epoch(new, shards)
+    used = origin.place.next - len(origin.place.returned)
+    if charter.seed != run.seed and new.dataset and charter.rules.workload.total_batches and used % before:
+        raise UserError(
+            f"another seed would shuffle epoch {used // before + 1:,} anew, which the run has begun: "
+            f"keep seed = {run.seed}, or give `steps`"
+        )
+    return origin if before == after else replace(origin, place=scaled(origin.place, after / before))
+
+
+def scaled(place: Place, factor: Fraction) -> Place:
+    """A new batch counts as used if the old one that held its first row was."""
+
+    def at(position: int) -> int:
+        return ceil(position * factor)
+
+    returned = tuple(each for position in place.returned for each in range(at(position), at(position + 1)))
+    return Place(at(place.next), returned, at(place.left_out))
+
+
+def _build_of(spec: TaskSpec) -> object:
+    return spec.name, spec.code_digest, spec.options, spec.local_steps
+
+
+def _epoch(spec: TaskSpec, shards: Path) -> Fraction:
+    """In the batches or rounds that the ledger counts."""
+    from swarmgrad.tasks.pytorch.script import ScriptTask  # It needs torch, which other runs do not.
+
+    with chdir("."):
+        task = Shelf(shards.absolute()).load_task(replace(spec, local_steps=1))
+    assert isinstance(task, ScriptTask)
+    return Fraction(task.steps_in_an_epoch, spec.local_steps)
