@@ -6,10 +6,9 @@ from contextlib import suppress
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute.figures import figures
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.migration.last_good import Stored
-from swarmgrad.numeric.model import Model
+from swarmgrad.node.migration.last_good import Held, Stored
 from swarmgrad.protocol.rules import inheritance
-from swarmgrad.tasks.base import Vector
+from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.tasks.model_card import Contributor, ModelCard
 
 Credits = tuple[int, list[Contributor]]
@@ -34,15 +33,15 @@ def credits_in(reader: Stored) -> Credits:
 
 
 def card_of(
-    reader: Stored, run_id: bytes, model: Model, weights: Vector, credits: Credits, arguments: Namespace
+    held: Held, judge: Task | None, weights: Vector, credits: Credits, arguments: Namespace
 ) -> ModelCard:
-    """`weights` are what the export holds of `model`."""
-    run, loss = reader.run, None
+    """`weights` are what the export holds of the model, and `judge` has its step's held-out data."""
+    run, model, loss = held.run, held.model, None
     with suppress(UserError):  # The held-out data may be gone.
-        loss = figures(reader.task, weights).get("loss")
+        loss = figures(judge, weights).get("loss") if judge else None
     return ModelCard(
         run.name,
-        run_id.hex(),
+        held.reader.run_id.hex(),
         model.step,
         model.state_hash().hex(),
         loss,

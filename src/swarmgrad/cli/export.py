@@ -2,7 +2,7 @@
 
 import json
 from argparse import ArgumentParser, Namespace
-from contextlib import closing, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -16,9 +16,10 @@ from swarmgrad.errors import UserError, describe
 from swarmgrad.node.compute.figures import to_export
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
-from swarmgrad.node.migration.last_good import Stored, last_good_model, model_of_step, open_stored
+from swarmgrad.node.migration.last_good import Held, Runs, Stored, lender_of, open_runs
 from swarmgrad.node.storage.drafts import atomically, is_vacant
 from swarmgrad.node.storage.shelf import Shelf
+from swarmgrad.node.succession.changes import replaces_model
 from swarmgrad.node.succession.lineage import lineage_of
 from swarmgrad.node.usage import expected_steps, usage_of
 from swarmgrad.numeric.model import Model
@@ -55,38 +56,41 @@ def configure(parser: ArgumentParser) -> None:
 
 def run(arguments: Namespace) -> None:
     target: Path = arguments.file.resolve()
-    with closing(open_stored(Home(arguments.home))) as reader:
-        _check_target(target, reader, force=arguments.force)  # Before the task, which is slow to load.
-        task = _task(reader)
+    with open_runs(home := Home(arguments.home)) as runs:
+        _check_target(target, runs.own, force=arguments.force)  # Before the task, which is slow to load.
+        if arguments.step is None:
+            held, remarks = _latest(runs, None if arguments.force else target)
+        else:
+            held, remarks = runs.at(arguments.step), []
+        (reader, model), run = held, held.run
+        task, judge = _tasks(held)
         as_folder = target.suffix != ".safetensors" and task is not None and task.exports_folder
         if target.exists() and target.is_dir() != as_folder:
             kind = "folder" if as_folder else "file"
             raise UserError(f"{target} is not a {kind}, and this export is one: choose another name")
         if arguments.merge:
-            (task or reader.task).merge_adapter()
-        if arguments.step is None:
-            run_id, model, remarks = _latest(reader, task, None if arguments.force else target)
-        else:
-            (run_id, model), remarks = model_of_step(reader, arguments.step), []
+            (task or reader.task_of(run)).merge_adapter()
         credits = credits_in(reader) if as_folder else NO_CREDITS
     state_hash = model.state_hash().hex()
     averages = bool(model.spec.average_decay) and not arguments.last
     parameters = model.averaged() if averages else model.parameters
     with suppress(UserError):  # The held-out data may be gone.
-        parameters = to_export(reader.run, model, task)[0] if averages and task else parameters
+        parameters = to_export(run, model, judge)[0] if averages and judge else parameters
     with atomically(target, last=("config.json", "adapter_config.json")) as draft:
         if task and as_folder:
             draft.mkdir()
             task.export(parameters, draft)
-            card_of(reader, run_id, model, parameters, credits, arguments).write(draft)
+            card_of(held, judge, parameters, credits, arguments).write(draft)
         else:
-            facts = {"run": run_id.hex(), "step": str(model.step), "state_hash": state_hash}
+            facts = {"run": reader.run_id.hex(), "step": str(model.step), "state_hash": state_hash}
             if parameters is not model.parameters:
                 facts["average_decay"] = str(model.spec.average_decay)
             if task:
                 tensors = task.tensors(parameters)
             else:
-                tensors = tensors_by_table(reader.run.task, parameters, Shelf(reader.home.shards).content)
+                tensors = tensors_by_table(
+                    run.task, parameters, Shelf(lender_of(reader.home, home).shards).content
+                )
             try:
                 _write(tensors, {"format": "pt", **facts}, draft)
             except SafetensorError as error:
@@ -96,7 +100,7 @@ def run(arguments: Namespace) -> None:
         say("It holds the moving average of the parameters. --last writes those of the step itself.")
     elif averages:
         say("It holds the step's own parameters, since their moving average is worse than the run's start.")
-    if reader.run.task.name == "hf" and reader.run.task.options.get("lora"):
+    if run.task.name == "hf" and run.task.options.get("lora"):
         say(_about_adapter(arguments.file, merged=arguments.merge))
     for remark in remarks:
         say(remark)
@@ -112,18 +116,20 @@ def _about_adapter(export: Path, *, merged: bool) -> str:
     return "It holds the base and the adapter apart, under peft's names. --merge adds them into one model."
 
 
-def _latest(reader: Stored, task: Task | None, target: Path | None) -> tuple[bytes, Model, list[str]]:
-    """The last good model, the id of its run, and what the user should know of it."""
+def _latest(runs: Runs, target: Path | None) -> tuple[Held, list[str]]:
+    """The last good model, and what the user should know of it."""
     latest: Model
-    if isinstance(reader, Reader):
+    if isinstance(reader := runs.own, Reader):
         view, latest, saved_step = reader.latest()
         last, usage = expected_steps(view), usage_of(view, [reader.home]).sentences()
     else:
         latest, saved_step, last, usage = reader.latest_model(), reader.saved, reader.run.steps, []
     _check_not_worse(target, reader, latest.step, saved_step)
-    run_id, model = last_good_model(reader, latest, task)
-    remarks = []
-    if model is not latest:
+    task, remarks = None, []
+    with suppress(Exception):  # `_tasks` says so, if the export needs it.
+        task = reader.task
+    held = runs.last_good(latest, task)
+    if held.model.step != latest.step:
         remarks.append(
             f"The run's loss had blown up by step {latest.step}, so this is the best step held here."
         )
@@ -133,7 +139,7 @@ def _latest(reader: Stored, task: Task | None, target: Path | None) -> tuple[byt
         )
     elif latest.step < last:
         remarks.append(f"That is not the run's last step, {last}. Other peers may hold later ones.")
-    return run_id, model, remarks + usage
+    return held, remarks + usage
 
 
 def _check_not_worse(target: Path | None, reader: Stored, step: int, saved_step: int) -> None:
@@ -158,16 +164,24 @@ def facts_of(export: Path) -> dict[str, str]:
     return {}
 
 
-def _task(reader: Stored) -> Task | None:
-    """A custom task may have been edited or removed since the run, or need files that are gone."""
-    if reader.run.task.name in BUILT_IN:
-        return reader.task
+def _tasks(held: Held) -> tuple[Task | None, Task | None]:
+    """The task that writes the model, and the one that measures it. Both are its step's, if that loads.
+
+    A custom task may have been edited or removed since the run, and a peer drops data that was replaced.
+    """
+    spec, present = held.run.task, held.reader.run
     try:
-        return reader.task
+        task = held.reader.task_of(held.run)
     except Exception as error:
-        say(f"The run's task does not load ({describe(error)}).")
-        say("So the tensors are named as in the run file, and their held-out loss is not checked.")
-        return None
+        if spec.name not in BUILT_IN:
+            say(f"The run's task does not load ({describe(error)}).")
+            say("So the tensors are named as in the run file, and their held-out loss is not checked.")
+            return None, None
+        if spec.has_data_of(present.task) or replaces_model(spec, present.task):
+            raise
+        say("The folder no longer has this step's data, so its held-out loss is not checked.")
+        return held.reader.task_of(present), None
+    return task, task
 
 
 def _check_target(target: Path, reader: Stored, *, force: bool) -> None:
