@@ -23,7 +23,8 @@ from swarmgrad.node.setup import capacity
 from swarmgrad.node.storage.files import lock_directory
 from swarmgrad.node.succession.changes import changes_by
 from swarmgrad.node.succession.swap import share_shards
-from swarmgrad.protocol.rules import amending
+from swarmgrad.node.usage import end_of_epochs
+from swarmgrad.protocol.rules import amending, clock
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.amendments import MAX_CHANGE_BYTES, NO_CHANGE, Motion, decode_change
 from swarmgrad.protocol.types.entries import Amendment
@@ -31,6 +32,8 @@ from swarmgrad.protocol.types.records import encode
 from swarmgrad.terminal import confirm, say
 
 POLL_SECONDS, PATIENCE_SECONDS = 0.1, 120.0
+CONSENT_SECONDS = 3 * clock.MIN_TICK_SECONDS
+"""Long enough for the voters who agree by themselves, although a paused run makes few blocks."""
 
 
 def configure(parser: ArgumentParser) -> None:
@@ -117,9 +120,9 @@ def _answer(home: Home, view: View, arguments: Namespace) -> None:
 
 
 def _propose(reader: Reader, arguments: Namespace) -> None:
-    home, view = reader.home, reader.view()
+    _require_peer(home := reader.home)
+    view = _after_pending_change(reader) if arguments.resume and not arguments.file else reader.view()
     record, at = view.state.amendments, arguments.at_step
-    _require_peer(home)
     if arguments.resume and not record.paused_at:
         raise UserError(
             "the run is not paused" + ": --withdraw takes back what is pending" * bool(record.pending)
@@ -133,6 +136,8 @@ def _propose(reader: Reader, arguments: Namespace) -> None:
         record.proposed + 1, NO_CHANGE, at, "end" if arguments.end else "pause" if pausing else "train"
     )
     _check(view, motion)
+    if at is not None and view.run.rules.workload.total_batches and at > (last := end_of_epochs(view)):
+        raise UserError(f"the run's epochs end at about step {last:,}: give an earlier --at-step")
     if not arguments.file:
         _confirm(view, motion, withdrawing=arguments.withdraw)
         return _hand_over(reader, view, motion)
@@ -145,6 +150,22 @@ def _propose(reader: Reader, arguments: Namespace) -> None:
         if change.data:
             share_shards(draft, home)
     return _hand_over(reader, view, motion)
+
+
+def _after_pending_change(reader: Reader) -> View:
+    """A resumption would replace the change for which the run was paused."""
+    deadline, view = time.monotonic() + CONSENT_SECONDS, reader.view()
+    while (record := view.state.amendments).paused_at and record.pending:
+        if record.pending.motion.change == NO_CHANGE:
+            break
+        if time.monotonic() > deadline:
+            raise UserError(
+                f"the run stays paused, since --resume would drop what is pending. {notices(view)[-1]}. "
+                "Wait for that, give its file with --resume, or take it back with --withdraw"
+            )
+        time.sleep(POLL_SECONDS)
+        view = reader.view()
+    return view
 
 
 def _require_peer(home: Home) -> None:

@@ -114,15 +114,19 @@ def usage_of(view: View, homes: Iterable[Home] = (), last_step: int | None = Non
     )
 
 
+def end_of_epochs(view: View) -> int:
+    """The last step of a run by epochs, if all its further steps are full."""
+    training, workload = view.state.training, view.rules.workload
+    remaining = workload.total_batches - training.queue.counted - training.queue.left_out
+    return training.step + ceil(remaining / workload.step_batches)
+
+
 def expected_steps(view: View, stop_at: int | None = None) -> int:
     """The run's last step. A run by epochs takes more than this if some of its steps are not full."""
     training, pending = view.state.training, view.state.amendments.pending
     if training.ending:
         return training.step
-    last, workload, queue = view.run.last_step(stop_at), view.rules.workload, training.queue
-    if workload.total_batches:
-        remaining = workload.total_batches - queue.counted - queue.left_out
-        last = training.step + ceil(remaining / workload.step_batches)
+    last = end_of_epochs(view) if view.rules.workload.total_batches else view.run.last_step(stop_at)
     if pending and pending.passed and pending.motion.then == "end":
         last = min(last, pending.at or last)
     return max(last, training.step)
