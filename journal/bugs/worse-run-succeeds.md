@@ -10,6 +10,6 @@
 
 **Up to 1.5 times (Z13)** still passed, as a review of the known bugs noted. The factor is now 1.01, since the run file has three digits of the first loss. A successor has 1.1, for the jitter on a plateau. `test_a_run_that_ends_a_little_worse_than_it_began_is_no_success` shows both.
 
-**Limits of the fix.** That 1.1 was not tuned. A new run from a checkpoint has 1.01: one from a converged linear model ended 10% worse and failed, where PyTorch ended 2 to 12% worse. A run of under 32 steps keeps 1.5: at first it did not, and four tests of migration failed, whose model with running statistics is 13% worse after about ten steps. Only the peers of `local` can be told not to evaluate, and there the command gives the verdict.
+**Limits of the fix.** That 1.1 was not tuned. A new run from a checkpoint has 1.01: one from a converged linear model ended 10% worse and failed, where PyTorch ended 2 to 12% worse. A run of under 32 steps keeps 1.5: at first it did not, and four tests of migration failed, whose model with running statistics is 13% worse after about ten steps. Within these margins the run passes, but `join` and `local` say that its loss rose. Only the peers of `local` can be told not to evaluate, and there the command gives the verdict.
 
 **Test.** `test_a_run_that_ends_with_five_times_its_first_loss_is_no_success` in `tests/cli/test_export.py`.

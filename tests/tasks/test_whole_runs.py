@@ -153,3 +153,11 @@ def test_a_run_that_ends_a_little_worse_than_it_began_is_no_success(start, jitte
     require_success(run, 200, jitter)
     with pytest.raises(UserError, match="worse than it began"):
         require_success(run, 200, worse)
+
+
+@pytest.mark.parametrize(("start", "steps"), [(0, 20), (100, 200)])
+@pytest.mark.parametrize("loss", [2.0, 2.1])
+def test_a_run_that_passes_although_its_loss_rose_says_so(start, steps, loss, capsys):
+    run = SimpleNamespace(start=start, steps=steps, calibration=SimpleNamespace(initial_loss=2.0))
+    require_success(run, steps, loss)
+    assert ("rose in this run, from 2 to 2.1" in capsys.readouterr().out) == (loss > 2)

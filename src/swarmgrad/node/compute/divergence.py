@@ -5,6 +5,7 @@ import math
 from swarmgrad.errors import Diverged, UserError
 from swarmgrad.numeric.vectors import is_finite as is_finite
 from swarmgrad.protocol.types.run import Run
+from swarmgrad.terminal import say
 
 BLOW_UP = 10
 """A held-out loss this many times the first one is no longer noise."""
@@ -45,6 +46,8 @@ def require_success(run: Run, step: int, loss: float) -> None:
             f"{run.calibration.initial_loss:.3g}. `swarmgrad export` still writes that model, "
             "and a new run needs a lower learning_rate or fewer steps"
         )
+    if has_grown(first := run.calibration.initial_loss, loss, WORSE):
+        say(f"The held-out loss rose in this run, from {first:.3g} to {loss:.3g}.")
 
 
 def diverged(sign: str) -> Diverged:
