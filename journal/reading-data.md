@@ -39,6 +39,32 @@ The check costs one more rendering. These are the CPU seconds for 2,000 conversa
 | SmolLM2 | 3.6, 3.3, 3.8 | 5.3, 2.9, 5.2 |
 | SmolLM3 | 5.9, 5.9, 5.9 | 6.9, 6.1, 7.9 |
 
+## Two checks on every conversation
+
+Release 0.5.0 found the answers in a rendered conversation and trusted the result. Now two things hold, or the conversation is refused.
+
+1. The marked conversation is encoded like the real one. Exactly the marks of the answers that count must be learnt.
+2. The tokens before the last answer are those of the template's prompt for it.
+
+The second could have been a plain refusal. It was tried on the 118 published templates that TRL ships, with 12 conversations each, and SmolLM2's tokenizer with each template's special tokens added. Several whole families fail it on a single question and answer, so the text is instead built from the prompt and the rendered answer.
+
+| What the prompt has that the finished conversation lacks | Seen in | What is done |
+|---|---|---|
+| `<think>` | DeepSeek R1, GLM 4.7, OLMo 3 Think | The thought is closed, unless the answer closes it |
+| A line break | Nemotron 3 | It is kept |
+| An empty thought | Gemma 4, Qwen 3.5 without thinking | It is kept, or refused if the answer has reasoning |
+| The reasoning of earlier calls, or the system prompt | gpt-oss, Mistral | Earlier answers are found in the prompt, and not in the finished text |
+| Another last token, as `\n` for `\n\n` | Qwen 3.5, any prompt that ends in a blank | The joined token is cut in the vocabulary's own spelling |
+| Anything else | Two answers in a row | It is refused |
+
+Of the 1,416 pairs, 914 give the same text and loss as before and 226 others, 226 stay refused, and 5 are newly accepted. Of 45 that are newly refused, 23 have two answers in a row, 14 have reasoning after a prompt that switches it off, and 8 have text beside a call that Gemma 4 moves out of the model's turn.
+
+The first attempt only inserted the prompt's end into the finished text. It refused gpt-oss, whose prompt differs further back. It also took the `<` of `<think>` and `</think>` for shared text, and wrote `/think>`.
+
+Only the last answer can have its own prompt, because an earlier one is also part of the later prompts. One window for each answer would mend that, at a cost that grows with the square of the turns.
+
+Encoding one exchange took 0.37 to 0.42 ms before and takes 0.84 to 1.12 ms. Ten exchanges of 400 words took 8 to 10 ms, and take 26 to 30 ms. Both are on one core, in three alternating runs.
+
 ## The held-out loss
 
 `init` held out up to 524,288 tokens, and the loss measured eight batches of them. In one trial those were 16 of 100 conversations, and gave 3.194 where all gave 2.977.

@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from swarmgrad.errors import UserError
+from swarmgrad.node.setup.invitations import SIGN_UP_PREFIX
 from swarmgrad.node.setup.runfile import RunFile
 from swarmgrad.tasks import Machine, Setup
 from swarmgrad.tasks.data.corpus import Corpus, cut_corpus
@@ -146,9 +147,10 @@ def test_a_seam_between_parquet_files_is_found_anywhere_and_only_behind_a_footer
         ("a.jsonl", '{"text": [1, 256]}', "knows 0 to 255"),
         ("a.txt", CLEAN["a.txt"] + KEY, "secret"),
         ("a.jsonl", CLEAN["a.jsonl"] + '\n{"text": "swarmgrad1-' + "a2" * 60 + '"}', "secret"),
+        ("a.txt", CLEAN["a.txt"] + f"{SIGN_UP_PREFIX}1-" + "a2" * 60, "secret"),
         ("id_rsa", "-----BEGIN OPENSSH PRIVATE KEY-----\n" + CLEAN["a.txt"], "secret"),
     ],
-    ids=range(18),
+    ids=range(19),
 )
 def test_bad_data_gets_one_line(shards_of, name, content, message):
     with pytest.raises(UserError, match=message) as caught:
@@ -480,7 +482,12 @@ def test_a_run_file_can_allow_links_and_the_run_does_not_record_that(tmp_path, s
 
 
 @pytest.mark.parametrize(
-    ("folder", "store"), [("snapshots/1c/data", "blobs/0a"), ("corpus", ".git/annex/objects/Zp/0a")]
+    ("folder", "store"),
+    [
+        ("snapshots/1c/data", "blobs/0a"),
+        ("set/snapshots/1c", "blobs/0a/0a1b"),
+        ("corpus", ".git/annex/objects/Zp/0a"),
+    ],
 )
 def test_links_into_the_store_of_the_hubs_cache_or_of_git_annex_are_followed(tmp_path, folder, store):
     write_files(tmp_path, store, "diary")

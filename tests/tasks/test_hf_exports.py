@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -17,6 +18,7 @@ from transformers import AutoModelForCausalLM  # noqa: E402
 
 from swarmgrad.errors import UserError  # noqa: E402
 from swarmgrad.node.storage.drafts import atomically  # noqa: E402
+from swarmgrad.tasks.model_card import ModelCard  # noqa: E402
 from swarmgrad.tasks.registry import prepare_task  # noqa: E402
 
 LETTERS = sorted(pre_tokenizers.ByteLevel.alphabet())
@@ -131,8 +133,70 @@ def test_an_adapter_pins_the_commit_of_its_base(founder, story, tmp_path, publis
     assert not (out / "model.safetensors").exists()
     (out / "tokenizer_config.json").unlink()  # Only the base is under test.
     torch.testing.assert_close(peft.AutoPeftModelForCausalLM.from_pretrained(out)(TOKENS).logits, scores)
-    assert founder.prepare("hf", story, **options, revision="1" * 40) == spec
+    again = founder.prepare("hf", story, **options, revision="1" * 40)
+    assert replace(again, shards=again.shards[1:]) == replace(spec, shards=spec.shards[1:])
+    ModelCard("a", "00", 1, "00").write(out)
+    assert f"only commit `{'1' * 40}`" in (out / "README.md").read_text()
     assert "revision" not in founder.prepare("hf", story, model="somebody/base", context=16).options
+
+
+def test_a_base_that_is_not_the_newest_is_exported_with_its_adapter(founder, story, tmp_path, publish):
+    publish(llama(1), "1" * 40)
+    publish(llama(2), "2" * 40)
+    task = founder.task("hf", story, model="somebody/base", revision="1" * 40, context=16, lora={})
+    parameters, scores = stirred(task)
+    task.export(parameters, out := tmp_path / "out")
+    torch.testing.assert_close(AutoModelForCausalLM.from_pretrained(out)(TOKENS).logits, scores)
+
+
+def test_so_is_one_that_would_not_stop_where_its_configuration_says(founder, chats, tmp_path, publish):
+    (model := llama(eos_token_id=[END, TURN])).generation_config.eos_token_id = END
+    publish(model, "1" * 40)
+    task = founder.task("hf", chats, model="somebody/base", context=16, lora={})
+    task.export(task.initial(), out := tmp_path / "out")
+    assert TURN in AutoModelForCausalLM.from_pretrained(out).generation_config.eos_token_id
+
+
+def test_a_model_that_also_reads_images_keeps_its_processor_but_no_code(founder, story, tmp_path):
+    text = SIZES | {"vocab_size": 260, "num_key_value_heads": 1, "head_dim": 16, "eos_token_id": END}
+    vision = SIZES | {"image_size": 28, "patch_size": 14}
+    config = transformers.Gemma3Config(text_config=text, vision_config=vision, mm_tokens_per_image=4)
+    options = {
+        "model": saved(transformers.Gemma3ForConditionalGeneration(config), tmp_path / "base"),
+        "context": 16,
+    }
+    bare, settings = founder.prepare("hf", story, **options), {"size": {"height": 28, "width": 28}}
+    (tmp_path / "base/preprocessor_config.json").write_text(json.dumps(settings | {"auto_map": {"a": "b"}}))
+    task = founder.task("hf", story, **options)
+    task.export(task.initial(), tmp_path / "out")
+    assert json.loads((tmp_path / "out/preprocessor_config.json").read_text()) == settings
+    assert prepare_task("hf", options, [story], founder.folder, 1, earlier=bare) == bare
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        ({"rope_theta": 5e5}, r"trained with rope_parameters\.rope_theta = 10000"),
+        ({"hidden_act": "relu"}, "trained with hidden_act = 'silu', and its configuration now has 'relu'"),
+        ("tokenizer", "numbers its tokens otherwise"),
+        ("weights", "other weights"),
+        ({"attention_dropout": 0.1, "max_position_embeddings": 99}, None),
+        ("added token", None),
+    ],
+)
+def test_a_run_goes_on_only_with_the_model_that_it_has_trained(founder, story, tmp_path, change, cause):
+    options = {"model": saved(llama(vocab_size=260), base := tmp_path / "base"), "context": 16, "lora": {}}
+    earlier = founder.prepare("hf", story, **options)
+    saved(llama(int(change == "weights"), vocab_size=260, **change if isinstance(change, dict) else {}), base)
+    if change == "added token":
+        tokenizer(base, "<turn>", "<new>")
+    if change == "tokenizer":
+        stored = json.loads((base / "tokenizer.json").read_text())
+        numbers = stored["model"]["vocab"]
+        numbers["a"], numbers["b"] = numbers["b"], numbers["a"]
+        (base / "tokenizer.json").write_text(json.dumps(stored))
+    with pytest.raises(UserError, match=cause) if cause else nullcontext():
+        assert prepare_task("hf", options, [story], founder.folder, 1, earlier=earlier) != earlier
 
 
 def test_merging_gives_a_whole_model_as_a_folder_and_as_tensors(founder, story, tmp_path, publish):
@@ -178,7 +242,7 @@ def test_a_released_run_gets_a_new_stop_token_only_if_its_organizer_asks(founder
 
     with pytest.raises(UserError, match=r"stop at 1 more token, '<turn>'.* read_anew = true"):
         again()
-    assert again(read_anew=True) == new
+    assert again(read_anew=True).shards[:-1] == new.shards[:-1]
 
 
 @pytest.mark.parametrize("row", ["resized", "like another", "spare"])

@@ -412,8 +412,11 @@ def test_exactly_the_answers_count_however_the_template_treats_the_last_turn(bas
 
 
 def test_a_template_whose_answers_cannot_be_found_is_refused(base):
+    size = "{{ messages|map(attribute='content')|join|length }}"
     with pytest.raises(UserError, match="does not keep the answers of line 1 apart"):
-        read_and_learned(base, "{{ messages|length }}" + TEMPLATE.replace("content", "content * 2"), TURNS)
+        read_and_learned(base, size + TEMPLATE + size, TURNS)
+    with pytest.raises(UserError, match="asks for the last answer in line 1"):
+        read_and_learned(base, TEMPLATE.replace("in messages", "in messages|reverse"), TURNS)
 
 
 def test_an_answer_without_weight_does_not_count(base):

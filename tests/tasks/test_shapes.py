@@ -333,6 +333,46 @@ def test_every_pair_is_trained_on_or_measured_with_its_prompt(founder, prepare):
     assert seen == {f"<s>{n}+1=«{n + 1}<e>»" for n in range(200)}
 
 
+def test_no_conversation_counts_twice_to_fill_the_last_batch(founder, prepare):
+    spec, _ = prepare(
+        [{"prompt": f"{n}+1=", "completion": f"{n + 1}"} for n in range(100)],
+        context=16,
+        batch=64,
+        micro_batch=4,
+    )
+    corpus, task = (
+        Corpus(Setup({}, 0, spec.shards, Machine(founder.fetch), spec.dataset), 17),
+        founder.load(spec),
+    )
+    seeds = [n.to_bytes(32) for n in range(spec.dataset.batches)]
+    assert sum(len(corpus.batch(seed, 64)) for seed in seeds) + len(corpus.measured(1)) == 100
+    for share in 1, 1 / 64:
+        assert all(np.isfinite(task.gradient(task.initial(), seed, share)).all() for seed in seeds)
+
+
+def test_a_run_of_the_last_release_keeps_its_batches_unless_its_organizer_asks(
+    founder, tmp_path, monkeypatch
+):
+    tokenizer_with(PLAIN).save_pretrained(tmp_path / "tokenizer")
+    data = save(tmp_path / "a.jsonl", [{"messages": [user(f"{n}"), answer()]} for n in range(100)])
+
+    def cut(earlier=None, **more):
+        options = {"config": LLAMA, "tokenizer": str(tmp_path / "tokenizer"), "context": 48, "batch": 64}
+        return prepare_task("hf", options | more, [data], founder.folder, 0, earlier=earlier)
+
+    new = cut()
+    with monkeypatch.context() as patch:
+        patch.setattr(Source, "keeps_repeats", property(lambda _: True, lambda *_: None))
+        released = cut()
+    assert cut(released) == cut(released, read_anew=True) == released != new == cut(new)
+    tokenizer_with(PLAIN.replace("'assistant:'", "'assistant:<think>'")).save_pretrained(
+        tmp_path / "tokenizer"
+    )
+    with pytest.raises(UserError, match=r"Closed the thought .* read_anew = true"):
+        cut(released)
+    assert cut(released, read_anew=True) != released
+
+
 @pytest.mark.parametrize("frame", ["<s>{}<e>\n", "<s>{}", "{}<e>"])
 def test_rendered_text_gets_no_second_start_or_end_token(prepare, frame):
     bare, _ = prepare([{"text": f"Line {n}."} for n in range(200)], context=16)

@@ -1,3 +1,5 @@
+import re
+
 import pytest
 
 from swarmgrad.tasks.shards import BatchData, write_data
@@ -15,3 +17,18 @@ def test_cutting_data_again_leaves_sound_shards_alone_and_mends_the_others(tmp_p
     shard.write_bytes(content[:-1])
     write_data(contents, tmp_path)
     assert shard.read_bytes() == content
+
+
+def rounds_of(folder, count, earlier=None):
+    """The dataset of so many numbered batches in rounds of four, and the numbers in its last round."""
+    batches = [BatchData(b"<%03d>" % number) for number in range(count)]
+    dataset = write_data(batches, folder, 4, earlier=earlier)[1]
+    last = (folder / dataset.shard(dataset.shards - 1).name.hex()).read_bytes()
+    return dataset, [int(number) for number in re.findall(rb"<(\d{3})>", last)][-4:]
+
+
+def test_the_last_round_is_filled_with_different_batches_unless_the_run_has_its_data_already(tmp_path):
+    assert rounds_of(tmp_path, 65)[1] == [64, 0, 1, 2]
+    released = write_data([BatchData(b"<%03d>" % min(n, 64)) for n in range(68)], tmp_path, 4)[1]
+    assert rounds_of(tmp_path, 65, released) == (released, [64] * 4)
+    assert rounds_of(tmp_path, 66, released)[1] == [64, 65, 0, 1]

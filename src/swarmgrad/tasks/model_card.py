@@ -46,7 +46,13 @@ class ModelCard:
         if not (path := folder / FILE_NAME).exists():
             is_adapter = (folder / "adapter_config.json").exists()
             library = "peft" if is_adapter else "transformers" if (folder / "config.json").exists() else ""
-            lines = *self._metadata(library), *self._facts(), *self._contributors(), *self._verifying()
+            lines = (
+                *self._metadata(library),
+                *self._facts(),
+                *_loading(folder),
+                *self._contributors(),
+                *self._verifying(),
+            )
             path.write_text("\n".join(lines) + "\n", encoding="utf-8")
 
     def _metadata(self, library: str) -> Iterator[str]:
@@ -94,6 +100,17 @@ class ModelCard:
             "",
         )
         yield "The export must print the state hash above, and its weights must equal these."
+
+
+def _loading(folder: Path) -> Iterator[str]:
+    """transformers' own loader ignores the commit that an adapter names, and takes the newest."""
+    if not (path := folder / "adapter_config.json").exists():
+        return
+    if found := re.search(rb'"revision": "([0-9a-f]{40})"', path.read_bytes()):
+        yield from ("", "## Loading", "")
+        yield f"This adapter fits only commit `{found[1].decode()}` of its base, which peft's loader fetches:"
+        yield from ("", "```python", "from peft import AutoPeftModelForCausalLM", "")
+        yield from ('model = AutoPeftModelForCausalLM.from_pretrained("THIS_FOLDER")', "```")
 
 
 def _code(text: str) -> str:

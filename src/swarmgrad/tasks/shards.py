@@ -7,6 +7,7 @@ which the ledger deals and peers stream, and are named as parts of one Merkle tr
 import shutil
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from itertools import cycle, islice
 from pathlib import Path
 from typing import TypeVar
 
@@ -90,17 +91,26 @@ def _put(draft: Path, shard: Path) -> None:
 
 
 def write_data(
-    contents: Iterable[bytes], folder: Path, local_steps: int = 1, expected_bytes: int = 0
+    contents: Iterable[bytes],
+    folder: Path,
+    local_steps: int = 1,
+    expected_bytes: int = 0,
+    earlier: Dataset | None = None,
 ) -> tuple[tuple[bytes, ...], Dataset | None]:
-    """Store what a sharder yields: the digests of the plain shards, and the dataset if it yields batches."""
+    """Store what a sharder yields: the digests of the plain shards, and the dataset if it yields batches.
+
+    The batches of an `earlier` dataset give that dataset again, whichever release wrote it.
+    """
     writer = _DatasetWriter(folder, local_steps, expected_bytes)
     try:
-        return write_shards(writer.sift(contents), folder), writer.finish()
+        return write_shards(writer.sift(contents), folder), writer.finish(earlier)
     finally:
         shutil.rmtree(writer.drafts, ignore_errors=True)
 
 
-def regrouped(dataset: Dataset, folder: Path, local_steps: int) -> Dataset | None:
+def regrouped(
+    dataset: Dataset, folder: Path, local_steps: int, earlier: Dataset | None = None
+) -> Dataset | None:
     """The same batches, with so many in each leaf. Their new shards replace the old."""
     paths = [folder / dataset.shard(number).name.hex() for number in range(dataset.shards)]
 
@@ -111,7 +121,7 @@ def regrouped(dataset: Dataset, folder: Path, local_steps: int) -> Dataset | Non
             yield from (BatchData(merkle.leaf_of(content, place)) for place in range(count))
             path.unlink()
 
-    return write_data(batches(), folder, local_steps, dataset.batches * dataset.batch_bytes)[1]
+    return write_data(batches(), folder, local_steps, dataset.batches * dataset.batch_bytes, earlier)[1]
 
 
 class _DatasetWriter:
@@ -121,6 +131,8 @@ class _DatasetWriter:
         self._folder, self._local_steps, self._expected_bytes = folder, local_steps, expected_bytes
         self.drafts = folder / DRAFTS
         self._pending: list[bytes] = []
+        self._first: list[bytes] = []
+        """The batches of the first round, with which the last is filled."""
         self._shards: list[tuple[bytes, int]] = []
         """The top of each one's tree, and its number of leaves."""
         self._size = self._level = 0
@@ -143,8 +155,10 @@ class _DatasetWriter:
                     f"batches have {self._size:,} and {len(content):,} bytes: pad them to one size"
                 )
             self._pending.append(content)
+            if len(self._first) < self._local_steps:
+                self._first.append(content)
             if len(self._pending) == self._local_steps << self._level:
-                self._write()
+                self._write(self._filled(self._first))
 
     def _begin(self, size: int) -> None:
         self._size = size
@@ -160,17 +174,26 @@ class _DatasetWriter:
     def _head(self, root: bytes, number: int, leaves: int) -> bytes:
         return merkle.head(merkle.Part(root, self._level, number), self._leaf_bytes, leaves)
 
-    def _write(self) -> None:
-        leaves = -(-len(self._pending) // self._local_steps)
-        content = b"".join(self._pending[at % len(self._pending)] for at in range(leaves * self._local_steps))
+    def _filled(self, filling: list[bytes]) -> bytes:
+        """The pending batches, and as many of `filling` as complete a round."""
+        return b"".join([*self._pending, *islice(cycle(filling), -len(self._pending) % self._local_steps)])
+
+    def _top(self, content: bytes) -> bytes:
+        return merkle.Tree.over(content, self._leaf_bytes, self._level).top
+
+    def _write(self, content: bytes) -> None:
+        leaves = len(content) // self._leaf_bytes
         refuse_secrets(content, "the data")
         (self.drafts / str(len(self._shards))).write_bytes(self._head(b"", 0, leaves) + content)
-        self._shards.append((merkle.Tree.over(content, self._leaf_bytes, self._level).top, leaves))
+        self._shards.append((self._top(content), leaves))
         self._pending.clear()
 
-    def finish(self) -> Dataset | None:
+    def finish(self, earlier: Dataset | None) -> Dataset | None:
         if self._pending:
-            self._write()
+            # Releases up to 0.5.0 filled the last round from its own shard, which may be a single batch.
+            old = self._filled(self._pending)
+            root = merkle.Tree([*(top for top, _ in self._shards), self._top(old)]).top[: merkle.ROOT_BYTES]
+            self._write(old if earlier and earlier.root == root else self._filled(self._first))
         if not self._shards:
             return None
         tree = merkle.Tree([top for top, _ in self._shards])

@@ -22,8 +22,8 @@ UNREAD_FIELDS = "Left out these fields of the records"
 FOLLOW_LINKS = "follow_links"
 HEAD_BYTES = 4096
 
-_OWN_SECRET = re.compile(rb"swarmgrad(?:-key-\d+\s+[0-9a-fA-F]{64}|\d{1,4}-[a-z2-7]{40})")
-"""A peer's key, or an invitation."""
+_OWN_SECRET = re.compile(rb"swarmgrad(?:-key-\d+\s+[0-9a-fA-F]{64}|(?:-secret)?\d{1,4}-[a-z2-7]{40})")
+"""A peer's key, a sign-up key or an invitation."""
 _SECRET_FILE = re.compile(
     rb'\A\W*(?:BEGIN [A-Z ]*PRIVATE KEY|hf_[A-Za-z0-9]{30,}\s*\Z)|"invitation":\s*\{\s*"seed":\s*"[\w+/]{43}='
 )
@@ -64,6 +64,8 @@ class Note(NamedTuple):
     after: str = ""
     is_new: bool = False
     """Whether releases up to 0.4.0 took the same files, and made other training data of them."""
+    is_newer: bool = False
+    """The same for releases up to 0.5.0."""
 
     def told(self, number: int) -> str:
         return f"{self.before}{count(number, self.noun)}{self.after}."
@@ -98,6 +100,10 @@ class Source:
     """Lines that show how the data begins."""
     keeps_old_split: bool = False
     """Whether it is for a run that a release up to 0.4.0 has cut, whose held-out part must stay the same."""
+    keeps_repeats: bool = False
+    """Whether it is for a run of a release up to 0.5.0, whose peers cannot take a batch with blank rows."""
+    earlier_shard: Path | None = None
+    """The first plain shard of the run that it is for, if that is going on already."""
     validation: "Source | None" = None
     """The files to hold out, if the founder named any."""
     advance: Callable[[int], object] = lambda _: None
@@ -111,9 +117,10 @@ class Source:
         self.notes[note] += 1
 
     def novelties(self) -> list[str]:
-        """Sentences that say where releases up to 0.4.0 read these files otherwise."""
-        own = [note.told(number) for note, number in self.notes.items() if note.is_new]
-        return own + (self.validation.novelties() if self.validation else [])
+        """Sentences that say where the release that cut the run's data read these files otherwise."""
+        notes = self.notes + (self.validation.notes if self.validation else Counter())
+        new = (note for note in notes if note.is_newer or (note.is_new and self.keeps_old_split))
+        return [note.told(notes[note]) for note in new]
 
     def account(self) -> Iterator[str]:
         """Sentences for the founder."""
@@ -167,12 +174,20 @@ def find_files(
     places = {path: _split_pattern(path) for path in paths}
     roots = frozenset(root for root, _ in places.values())
     allowed = None if follow_links else {root.resolve() for root in roots}
-    search = _Search(Source(named=roots), text, by_name, output, allowed)
+    matches = {
+        path: {root / name for name in glob.iglob(pattern, root_dir=root, recursive=True)}
+        if pattern
+        else {path}
+        for path, (root, pattern) in places.items()
+    }
+    search = _Search(
+        Source(named=roots), text, by_name, output, allowed, set[Path]().union(*matches.values())
+    )
     for path in paths:
         before = len(search.source.files) + len(search.source.remarks.get(_TWICE, ()))
         root, pattern = places[path]
         if pattern:
-            search.visit_matches(root, pattern)
+            search.visit_matches(root, matches[path])
         else:
             search.visit(path)
         if len(search.source.files) + len(search.source.remarks.get(_TWICE, ())) == before:
@@ -203,10 +218,19 @@ _PEERS_FOLDER, _RUN_FILE = "a peer's folder", "a run file"
 
 class _Search:
     def __init__(
-        self, source: Source, text: bool, by_name: bool, output: Path | None, allowed: set[Path] | None
+        self,
+        source: Source,
+        text: bool,
+        by_name: bool,
+        output: Path | None,
+        allowed: set[Path] | None,
+        asked: set[Path],
     ) -> None:
-        """Links may lead only into the `allowed` places, or anywhere if that is None."""
-        self._allowed = allowed
+        """Links may lead only into the `allowed` places, or anywhere if that is None.
+
+        `asked` has all that the founder named, or that a pattern matches.
+        """
+        self._allowed, self._asked = allowed, asked
         self.source, self._text, self._output = source, text, output and output.resolve()
         self._by_name, self._seen = by_name, set[object]()
         self._inside: list[tuple[int, int]] = []
@@ -234,9 +258,8 @@ class _Search:
         refuse_stand_in(path, head)
         return self.source.files.append(path)
 
-    def visit_matches(self, root: Path, pattern: str) -> None:
+    def visit_matches(self, root: Path, matches: set[Path]) -> None:
         """A pattern takes any split that it matches. What a folder never gives, it does not give either."""
-        matches = {root / name for name in glob.iglob(pattern, root_dir=root, recursive=True)}
         listing = cache(lambda folder: _Listing.of(folder)._replace(other_splits=set()))
         for path in sorted(path for path in matches if matches.isdisjoint(path.parents)):
             between = [folder for folder in path.parents if root in folder.parents]
@@ -269,6 +292,9 @@ class _Search:
         folders = link.parent.resolve(), *link.parent.resolve().parents
         if target.parent.name == "blobs" and target.parent.with_name("snapshots") in folders:
             return
+        caches = (folder.parent.parent for folder in folders if folder.name == "snapshots")
+        if any(target.parent.parent == cache / "blobs" for cache in caches):  # All repositories share this.
+            return
         if any(target.is_relative_to(folder / ".git/annex/objects") for folder in folders):
             return
         raise UserError(
@@ -290,6 +316,9 @@ class _Search:
         own = (self.source.remarks.get(f"Left out as {kind}", ()) for kind in (_PEERS_FOLDER, _RUN_FILE))
         return len(self.source.files) + sum(map(len, own))
 
+    def _reads(self, file: Path) -> bool:
+        return file.is_file() and not self._asked.isdisjoint([file, *file.parents])
+
     def _objection(self, entry: Path, neighbours: set[str], other_splits: set[str]) -> str | None:
         if entry.name.startswith(".") and entry.suffix != ".icloud":  # That one marks a missing file.
             return "hidden"
@@ -303,7 +332,7 @@ class _Search:
             return "not data"
         if self._text and entry.name in ("blobs", "refs") and {"blobs", "snapshots"} <= neighbours:
             return "the hub's own part of its cache"
-        if self._text and entry.suffix in UNPACKERS and entry.stem in neighbours:
+        if self._text and entry.suffix in UNPACKERS and self._reads(entry.with_suffix("")):
             return "unpacked already"
         if self._text and entry.name in other_splits:
             return "not of the training split"

@@ -12,6 +12,7 @@ from swarmgrad.node.formats.records import decode
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.protocol.types.run import TaskSpec
 from swarmgrad.tasks.builtin.hf_files import CONFIG, TOKENIZER
+from swarmgrad.tasks.builtin.hf_shards import Manifest
 from swarmgrad.tasks.extras import require
 from swarmgrad.tasks.shards import MAX_SHARD_BYTES, even_pieces, write_shards
 
@@ -29,8 +30,6 @@ class _OldManifest(Struct, frozen=True):
 def converted(task: TaskSpec, folder: Path) -> TaskSpec:
     """Write today's first shards into `folder`. Those of the weights and the text stay as they are."""
     require("transformers", "torch")
-    from swarmgrad.tasks.builtin.hf_model import Manifest
-
     shelf, shards = Shelf(folder), task.shards
     old: _OldManifest = decode(shelf.path(shards[0]).read_bytes(), _OldManifest)
     kept = 1 + -(-old.tokenizer_bytes // OLD_SHARD_BYTES)

@@ -5,6 +5,7 @@ become shards, so volunteers need neither, and cannot disagree about a revision 
 """
 
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 from typing import Any
@@ -14,7 +15,9 @@ from msgspec import Struct, structs
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Task
+from swarmgrad.tasks.builtin.hf_files import PROCESSORS
 from swarmgrad.tasks.builtin.hf_options import PLACES, HfOptions, lora_in_own_names
+from swarmgrad.tasks.builtin.hf_shards import Manifest
 from swarmgrad.tasks.data.corpus import CONVERSATIONS, HELD_OUT_ONE_IN, check_length, cut_corpus
 from swarmgrad.tasks.data.documents import read_passages
 from swarmgrad.tasks.data.example import with_example
@@ -23,6 +26,7 @@ from swarmgrad.tasks.data.layouts import Field
 from swarmgrad.tasks.data.messages import Chat
 from swarmgrad.tasks.extras import require
 from swarmgrad.tasks.factory import BuiltIn, Setup, micro_batch, read_options
+from swarmgrad.tasks.shards import decode_shard
 from swarmgrad.tasks.sources import Source
 
 TRIAL_CHARACTERS = 1 << 25
@@ -88,6 +92,15 @@ def _check_places(options: HfOptions) -> None:
             raise UserError(f"the {key} folder {name!r} does not exist: check the path")
 
 
+def _processors(data: Source) -> Iterable[str]:
+    """A run that was founded without these files gets none, since its peers may not know them."""
+    if data.earlier_shard:
+        with suppress(OSError, UserError):
+            known = decode_shard(data.earlier_shard.read_bytes(), Manifest).file_bytes
+            return [name for name in PROCESSORS if name in known]
+    return PROCESSORS
+
+
 def _label(name: str) -> str:
     """The founder's paths are nobody else's business."""
     path = Path(name).expanduser()
@@ -107,7 +120,9 @@ def _prepare(given: dict[str, Any], data: Source, seed: int) -> tuple[Struct, It
     prompts = not chats and _has_prompts(data, field)
     from swarmgrad.tasks.builtin.hf_source import Pretrained
 
-    source = Pretrained(options, seed, read_passages(Source(data.files, data.named), field))
+    source = Pretrained(
+        options, seed, read_passages(Source(data.files, data.named), field), _processors(data)
+    )
     data.notes.update(source.notes)
 
     def tokens(files: Source) -> Iterable[bytes]:

@@ -22,7 +22,9 @@ CODE_KEYS = (
     "transformers_weights",
     "trust_remote_code",
 )
-_SETTINGS = (CONFIG, GENERATION, "tokenizer_config.json")
+PROCESSORS = "processor_config.json", "preprocessor_config.json", "video_preprocessor_config.json"
+"""A model that also takes images or sound cannot be served without those that its source has."""
+_SETTINGS = (CONFIG, GENERATION, "tokenizer_config.json", *PROCESSORS)
 _DATA = re.compile(
     r"(tokenizer|added_tokens|special_tokens_map|vocab)\.json|\w[\w.-]*\.(txt|model)"
     r"|chat_template\.jinja|additional_chat_templates/\w[\w .-]*\.jinja"

@@ -6,15 +6,13 @@ import warnings
 from collections.abc import Sequence
 from contextlib import ExitStack
 from fnmatch import fnmatchcase
-from itertools import accumulate
 from pathlib import Path
-from typing import Any, Literal, NoReturn
+from typing import Any, NoReturn
 
 import numpy as np
 import torch
 import transformers
 from huggingface_hub.errors import StrictDataclassError
-from msgspec import Struct
 from tokenizers import Tokenizer
 from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
@@ -28,6 +26,7 @@ from swarmgrad.tasks.builtin.hf_adapter import merge_into, save_adapter
 from swarmgrad.tasks.builtin.hf_files import CONFIG, GENERATION, TOKENIZER, Files, untied, write_files
 from swarmgrad.tasks.builtin.hf_layers import fuse_layers
 from swarmgrad.tasks.builtin.hf_options import ALL_LINEAR, HfOptions, Lora
+from swarmgrad.tasks.builtin.hf_shards import read_model
 from swarmgrad.tasks.builtin.language_model import (
     LanguageModelTask,
     cross_entropy,
@@ -36,25 +35,11 @@ from swarmgrad.tasks.builtin.language_model import (
 )
 from swarmgrad.tasks.data.corpus import PADDING, Corpus
 from swarmgrad.tasks.factory import Setup
-from swarmgrad.tasks.shards import MAX_SHARD_BYTES, decode_shard
 from swarmgrad.terminal import make_inert
 
 SAMPLE_TOKENS = 48
 ROUNDING_ERROR = 1e-4
 ADAPTER_FOLDER = "adapter"
-
-
-class Manifest(Struct, frozen=True):
-    """The first shard. The files' shards follow, then the tensors', then the corpus's."""
-
-    format: Literal[2]
-    file_bytes: dict[str, int]
-    tensor_bytes: dict[str, int]
-    halved: tuple[str, ...] = ()
-    """The tensors whose values all fit bfloat16, and are stored so."""
-
-    def stored_bytes(self, name: str) -> int:
-        return self.tensor_bytes[name] // (2 if name in self.halved else 1)
 
 
 def distinct_tensors(model: nn.Module) -> dict[str, Tensor]:
@@ -212,16 +197,9 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         self._merges = False
         if not setup.shards:
             raise UserError("the run file lists no shards for its model: get it again")
-        self._manifest = decode_shard(setup.shard(0), Manifest)
-        sizes = self._manifest.file_bytes
-        self._first_tensor_shard = 1 + _shard_count(sum(sizes.values()))
-        # Only an export needs them all, but an export is offline and cannot fetch them.
-        stream = b"".join(map(setup.shard, range(1, self._first_tensor_shard)))
-        ends = zip(sizes, accumulate(sizes.values()), strict=True)
-        self._files = {name: stream[end - sizes[name] : end] for name, end in ends}
-        stored = sum(map(self._manifest.stored_bytes, self._manifest.tensor_bytes))
-        first_data_shard = self._first_tensor_shard + _shard_count(stored)
-        corpus = Corpus(setup, options.context + 1, first_data_shard)
+        # Only an export needs all the files, but an export is offline and cannot fetch them.
+        self._manifest, self._files = read_model(setup.shard)
+        corpus = Corpus(setup, options.context + 1, self._manifest.shards)
         super().__init__(setup, self._pretrained, corpus, options)
         fuse_layers(self._model)
         self.portable_initial = not options.lora
@@ -316,6 +294,8 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
         """Whether the adapter alone is enough. Loaders take all else from its base, even where to stop."""
         if not self._base_name or self._options.tokenizer not in ("", self._base_name):
             return False
+        if self._manifest.needs_whole is True:
+            return False
         # The first stop is the one that the data teaches.
         taught = as_list(json.loads(self._files.get(GENERATION, "{}")).get("eos_token_id"))[:1]
         usual = getattr(self._model.config.get_text_config(), "eos_token_id", None)
@@ -359,7 +339,7 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
 
     def _fill(self, tensors: dict[str, Tensor]) -> None:
         """Pour the tensors' shards into `tensors`, one shard in memory at a time."""
-        shards = map(self._setup.shard, range(self._first_tensor_shard, len(self._setup.shards)))
+        shards = map(self._setup.shard, range(self._manifest.first_tensor_shard, len(self._setup.shards)))
         source = np.empty(0, np.uint8)
         for name in self._manifest.tensor_bytes:
             target = tensors[name].view(-1)
@@ -377,7 +357,3 @@ class HfTask(LanguageModelTask[PreTrainedModel]):
 def _has_own_head(model: Any) -> bool:
     head = model.get_output_embeddings()
     return head is not None and head.weight.data_ptr() != model.get_input_embeddings().weight.data_ptr()
-
-
-def _shard_count(size: int) -> int:
-    return -(-size // MAX_SHARD_BYTES)

@@ -17,14 +17,14 @@ from torch import Tensor
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, PreTrainedModel
 from transformers.pytorch_utils import Conv1D
 from transformers.utils import logging
-from transformers.utils.hub import resolve_revision
+from transformers.utils.hub import cached_file, resolve_revision
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.builtin.hf_adapter import adapts_head, save_adapter
-from swarmgrad.tasks.builtin.hf_files import CONFIG, GENERATION, Files, read_files, write_files
+from swarmgrad.tasks.builtin.hf_continuity import RENAMED_SHARE
+from swarmgrad.tasks.builtin.hf_files import CONFIG, GENERATION, PROCESSORS, Files, read_files, write_files
 from swarmgrad.tasks.builtin.hf_model import (
-    Manifest,
     adapt,
     as_list,
     build_model,
@@ -38,6 +38,7 @@ from swarmgrad.tasks.builtin.hf_model import (
     trial_scores,
 )
 from swarmgrad.tasks.builtin.hf_options import HfOptions, Lora
+from swarmgrad.tasks.builtin.hf_shards import Manifest
 from swarmgrad.tasks.builtin.hf_tokens import end_of_turn, indistinct_tokens, refusing_tokens
 from swarmgrad.tasks.data.chat import ChatEncoder
 from swarmgrad.tasks.data.corpus import TokenType
@@ -49,8 +50,6 @@ from swarmgrad.tasks.sources import Note, Source
 
 USUAL_WEIGHT = 0.025
 """The root mean square of a matrix, in a transformer whose training has kept its weights small."""
-RENAMED_SHARE = 0.02
-"""A chat model's tokenizer may have put so many of its base's spare tokens to use."""
 _ADVICE = "name a causal language model"
 _PROBE = "It's 12345.678, I'LL say:  caf\u00e9 cafe\u0301 \ufb01ne \u4e2d\u6587!\n\n\tf(x_1) \r\n"
 """Text that the usual kinds of tokenizer split or normalize differently."""
@@ -59,8 +58,17 @@ _OLDER_KEYS = "rope_theta", "torch_dtype"
 
 
 class Pretrained:
-    def __init__(self, options: HfOptions, seed: int = 0, sample: Iterable[Passage] = ()) -> None:
-        """`sample` is the beginning of the data, which shows whether the model will learn to end a turn."""
+    def __init__(
+        self,
+        options: HfOptions,
+        seed: int = 0,
+        sample: Iterable[Passage] = (),
+        processors: Iterable[str] = PROCESSORS,
+    ) -> None:
+        """`sample` is the beginning of the data, which shows whether the model will learn to end a turn.
+
+        `processors` are the files to take along if the model also reads images or sound.
+        """
         logging.disable_progress_bar()  # type: ignore[no-untyped-call]
         # What it would warn of is either refused below or harmless.
         logging.set_verbosity_error()  # type: ignore[no-untyped-call]
@@ -82,7 +90,10 @@ class Pretrained:
                     f"{options.tokenizer!r} numbers its tokens otherwise than {label!r} has learned them: "
                     "set the task's `tokenizer` to one of the model's own family, or leave it out"
                 )
-        self._files = self._save_files()
+        own_stops = as_list(self._model.generation_config.eos_token_id)
+        is_composite = self._model.config.get_text_config() is not self._model.config
+        has_processors = is_composite and not isinstance(options.config, dict)
+        self._files = self._save_files(_fetched(label, wanted, processors) if has_processors else {})
         keep_weights_still(self._model)
         try:
             reads_ahead = _reads_ahead(self._model)
@@ -99,9 +110,14 @@ class Pretrained:
         self._check_tokenizer(lora=bool(options.lora))
         self.notes: list[Note] = []
         """What the founder should hear about changes to the model."""
-        self._turn = end_of_turn(self._tokenizer, sample)
+        self._turn = end_of_turn(self._tokenizer, self._stops, sample)
         if self._turn is not None and self._turn not in self._stops:
             self._stop_at(self._turn)
+        taught = self._stops[:1] if self._turn is None else [self._turn]
+        self._needs_whole = bool(options.lora and self.revision) and (
+            not set(taught) <= set(own_stops)
+            or bool(wanted and self.revision != _commit(options.model, None))
+        )
         if options.context > (limit := longest_context(self._model) or options.context):
             raise UserError(f"{label!r} reads at most {limit} tokens: lower the task's `context`")
         freeze(self._model, options.freeze)
@@ -186,7 +202,9 @@ class Pretrained:
         """The manifest, then the files as one stream, and the tensors as another."""
         file_bytes = {name: len(content) for name, content in self._files.items()}
         halved = tuple(name for name, tensor in self._tensors.items() if _fits_half(tensor))
-        yield msgspec.msgpack.encode(Manifest(2, file_bytes, self._tensor_bytes, halved))
+        yield msgspec.msgpack.encode(
+            Manifest(2, file_bytes, self._tensor_bytes, halved, self._needs_whole or UNSET)
+        )
         yield from even_pieces(self._files.values(), MAX_SHARD_BYTES)
         stored = (
             x.bfloat16().view(torch.int16) if name in halved else x for name, x in self._tensors.items()
@@ -208,8 +226,9 @@ class Pretrained:
         )
         return encoder.tokenize(passages, source)
 
-    def _save_files(self) -> Files:
+    def _save_files(self, processors: Files) -> Files:
         with tempfile.TemporaryDirectory() as folder:
+            write_files(processors, Path(folder))
             for setting in "local_files_only", "is_local":  # They tell only how the founder got the files.
                 self._tokenizer.init_kwargs.pop(setting, None)
             self._tokenizer.save_pretrained(folder)
@@ -301,9 +320,30 @@ def _commit_to_record(options: HfOptions) -> str | UnsetType:
         return UNSET
     if not (options.lora or options.revision):
         return UNSET
-    # If the hub does not know the model, loading it says why.
-    found = resolve_revision(options.model, options.revision or None)
+    return _commit(options.model, options.revision or None)
+
+
+def _commit(name: str, revision: str | None) -> str | UnsetType:
+    found = resolve_revision(name, revision)  # If the hub does not know the model, loading it says why.
     return getattr(found, "resolved", found) or UNSET
+
+
+def _fetched(name: str, revision: str | None, wanted: Iterable[str]) -> Files:
+    """Those of the `wanted` files that the model's folder or repository has."""
+    if Path(name).expanduser().is_file():
+        return {}
+    with _loading(name, "try again") as place:
+        paths = {
+            file: cached_file(
+                place,
+                file,
+                revision=revision,
+                _raise_exceptions_for_missing_entries=False,
+                _raise_exceptions_for_connection_errors=False,
+            )
+            for file in wanted
+        }
+        return {file: Path(path).read_bytes() for file, path in paths.items() if path}
 
 
 def _load_weights(name: str, revision: str | None) -> Any:

@@ -23,19 +23,29 @@ The measurements are in journal/exports.md.
 """
 NEEDED_ONE_IN = 100
 """A token in fewer of the data's passages is there by accident, and the model need not learn to write it."""
-_ANSWER = "swarmgrad answer"
+_ANSWER, _QUESTION = "swarmgrad answer", "swarmgrad question"
 
 
-def end_of_turn(tokenizer: Any, passages: Iterable[Passage]) -> int | None:
-    """The added token with which the chat template ends an answer, if the data has that token."""
-    chat = [{"role": "user", "content": "?"}, {"role": "assistant", "content": _ANSWER}]
+def _after_answer(tokenizer: Any, *later: dict[str, str]) -> str:
+    chat = [{"role": "user", "content": "?"}, {"role": "assistant", "content": _ANSWER}, *later]
     try:
-        text = tokenizer.apply_chat_template(chat, tokenize=False)
+        text: str = tokenizer.apply_chat_template(chat, tokenize=False)
     except (TemplateError, TypeError, ValueError):  # It has no template, or one for other kinds of message.
-        return None
-    ending, added = text.partition(_ANSWER)[2].strip(), tokenizer.get_added_vocab()
+        return ""
+    return text.partition(_ANSWER)[2].partition(_QUESTION)[0].strip()
+
+
+def end_of_turn(tokenizer: Any, stops: Collection[int], passages: Iterable[Passage]) -> int | None:
+    """The added token with which the chat template ends an answer, if the data has that token.
+
+    If one of the model's own `stops` ends every turn, a token before it only ends a part of the answer.
+    """
+    ending, added = _after_answer(tokenizer), tokenizer.get_added_vocab()
     if not (spelling := max(filter(ending.startswith, added), key=len, default="")):
         return None
+    between = _after_answer(tokenizer, {"role": "user", "content": _QUESTION})
+    own = (text for text, token in added.items() if token in stops and text in ending and text in between)
+    spelling = spelling if added[spelling] in stops else min(own, key=ending.index, default=spelling)
 
     def has_it(content: Any) -> bool:
         if isinstance(content, Chat):

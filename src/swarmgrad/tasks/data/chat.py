@@ -1,4 +1,8 @@
-"""Turns conversations, and prompts with answers, into windows in which only the answers are predicted."""
+"""Turns conversations, and prompts with answers, into windows in which only the answers are predicted.
+
+Two things hold for each, or it is refused. Each piece of an answer is learnt, and none of another message.
+And the tokens before the last answer are those with which the model will be asked for it.
+"""
 
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -10,9 +14,11 @@ from numpy.typing import NDArray
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.data.corpus import padded
 from swarmgrad.tasks.data.documents import Passage, check_tokens
-from swarmgrad.tasks.data.messages import ROLES, Chat, Message
+from swarmgrad.tasks.data.messages import ROLES, Chat, Message, counts
+from swarmgrad.tasks.data.seams import Tokenized, beginning_as_asked, tokenized
+from swarmgrad.tasks.data.spans import Rendering, Spans, laid_out, untraceable
 from swarmgrad.tasks.data.spreading import spread
-from swarmgrad.tasks.data.templates import MARK, TEMPLATE_ERRORS, Template, with_mark
+from swarmgrad.tasks.data.templates import TEMPLATE_ERRORS, Fitted, Template, unread
 from swarmgrad.tasks.data.tokenizing import MIXED, Frame
 from swarmgrad.tasks.sources import Note, Source
 
@@ -75,37 +81,41 @@ class ChatEncoder:
             )
         try:
             trimmed = chat._replace(messages=list(map(self._without_last_stop, chat.messages)))
-            fitted, notes = self._template.fit(trimmed)
-            tokens = self._with_template(fitted)
+            fitted = self._template.fit(trimmed)
+            tokens, notes = self._with_template(fitted.chat)
+            self._check_pieces(fitted)
         except TEMPLATE_ERRORS as error:
             raise UserError(f"the chat template refuses {chat.place} ({error}): fix it") from error
         if trimmed != chat:
             notes.append(Note("Added no second end token in ", "conversation", is_new=True))
-        if any(map(self._inner_stops, fitted.messages)):
+        if any(map(self._inner_stops, fitted.chat.messages)):
             notes.append(
                 Note("Learnt an end token in the middle of an answer in ", "conversation", is_new=True)
             )
-        return _Encoded(tokens, notes + _notes_on_turns(fitted))
+        return _Encoded(tokens, fitted.notes + notes + _notes_on_turns(fitted.chat))
 
     def _without_template(self, chat: Chat) -> _Encoded:
         """A completion follows its prompt directly. A blank line parts all other messages."""
         text, spans = "", []
+        unread(chat)
         for number, message in enumerate(chat.messages):
             follows_directly = chat.kind == "completion" and number + 1 == len(chat.messages)
             text += "" if follows_directly or not text else "\n\n"
-            if message["role"] == "assistant":
+            if counts(message, chat):
                 spans.append((len(text), len(text) + len(_text_of(message))))
             text += _text_of(message)
         if text.rstrip().endswith(tuple(self._stop_texts)):  # A rendered turn has a line break after its end.
             text = text.rstrip()
-        tokens, ends = self._tokens_of(text)
+        (tokens, ends), notes = self._as_asked(text, spans[-1][0], chat)
         learnt = np.any([(start < ends) & (ends <= stop) for start, stop in spans], axis=0)
         before, after = self._frame.missing(tokens.tolist())
         check_tokens(np.array(before + after), self._vocabulary)
         masked = [*(~token for token in before), *np.where(learnt, tokens, ~tokens), *after]
-        unread = chat.tools or chat.settings
-        notes = [Note("Left out the tools or template settings of ", "record", ", which no template reads")]
-        return _Encoded(np.array(masked, np.int64), notes if unread else [])
+        if chat.tools or chat.settings:
+            notes.append(
+                Note("Left out the tools or template settings of ", "record", ", which no template reads")
+            )
+        return _Encoded(np.array(masked, np.int64), notes)
 
     def _without_last_stop(self, message: Message) -> Message:
         """The template ends each answer, also one that has its end token already."""
@@ -117,34 +127,64 @@ class ChatEncoder:
     def _inner_stops(self, message: Message) -> int:
         return sum(map(_text_of(message).count, self._stop_texts)) if message["role"] == "assistant" else 0
 
-    def _with_template(self, chat: Chat) -> NDArray[np.int64]:
-        """An answer is what the model would write: from the template's prompt for it, up to a stop token."""
-        tokens, ends = self._tokens_of(text := self._template.render(chat))
-        masked, stop = ~tokens, 0
-        for number, message in enumerate(chat.messages):
-            if number and _counts(message, chat):
-                earlier, start = stop, self._end_of(chat, number, text, prompt=True)
-                if not earlier <= start <= (stop := self._end_of(chat, number + 1, text)):
-                    raise _untraceable(chat)
-                places = np.flatnonzero((start < ends) & (ends <= stop))
-                endings = places[np.isin(tokens[places], self._stops)][self._inner_stops(message) :]
-                places = places[places <= endings[0]] if len(endings) else places
-                masked[places] = tokens[places]
-                if len(endings):
-                    continue
-                if number + 1 == len(chat.messages):
-                    return np.concatenate([masked, self._last_ending(chat)])
-                first = np.count_nonzero(ends <= stop)
-                ending = self._ending(tokens[first:])
-                masked[first : first + len(ending)] = ending
-        return masked
+    def _with_template(self, chat: Chat) -> _Encoded:
+        text, spans, notes = laid_out(self._template, chat)
+        found, seams = self._as_asked(text, max(spans.values(), default=(0, 0))[0], chat)
+        masked, is_open = self._masked(chat, spans, found)
+        return _Encoded(
+            np.concatenate([masked, self._last_ending(chat)]) if is_open else masked, notes + seams
+        )
 
-    def _tokens_of(self, text: str) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-        """They come with the place in `text` where each ends."""
-        encoded = self._tokenizer(text, add_special_tokens=False, return_offsets_mapping=True)
-        tokens = np.array(encoded.input_ids, np.int64)
-        check_tokens(tokens, self._vocabulary)
-        return tokens, np.array([end for _, end in encoded.offset_mapping])
+    def _check_pieces(self, fitted: Fitted) -> None:
+        """Encodes the conversation again with its marks, and sees which of them are learnt."""
+        chat = fitted.marked
+        text, spans, _ = laid_out(self._template, chat)
+        found = self._tokens_of(text)
+        masked, _ = self._masked(chat, spans, found)
+        for mark, owner in fitted.owners.items():
+            if mark not in text:
+                raise untraceable(chat)
+            is_learnt = masked[np.searchsorted(found.ends, text.index(mark) + len(mark))] >= 0
+            if owner in spans and not is_learnt:
+                raise UserError(
+                    f"the chat template puts part of message {owner + 1} in {chat.place} where the model "
+                    "does not write, so it would not be learnt: join answers that follow each other, remove "
+                    "the text beside a tool call, or set the task's `tokenizer` to one with another template"
+                )
+            if is_learnt and owner not in spans:
+                raise untraceable(chat)
+
+    def _masked(self, chat: Chat, spans: Spans, found: Tokenized) -> tuple[NDArray[np.int64], bool]:
+        """An answer is learnt up to a stop token. Also returns whether the last message lacks its stop."""
+        (tokens, ends), masked = found, ~found.tokens
+        for number, (start, stop) in spans.items():
+            places = np.flatnonzero((start < ends) & (ends <= stop))
+            endings = places[np.isin(tokens[places], self._stops)][self._inner_stops(chat.messages[number]) :]
+            places = places[places <= endings[0]] if len(endings) else places
+            masked[places] = tokens[places]
+            if len(endings):
+                continue
+            if number + 1 == len(chat.messages):
+                return masked, True
+            first = np.count_nonzero(ends <= stop)
+            ending = self._ending(tokens[first:])
+            masked[first : first + len(ending)] = ending
+        return masked, False
+
+    def _tokens_of(self, text: str) -> Tokenized:
+        check_tokens((found := tokenized(self._tokenizer, text)).tokens, self._vocabulary)
+        return found
+
+    def _as_asked(self, text: str, start: int, chat: Chat) -> tuple[Tokenized, list[Note]]:
+        """The tokens of `text`. They begin with those that its first `start` characters have alone."""
+        whole = self._tokens_of(text)
+        if (found := beginning_as_asked(self._tokenizer, whole, text[:start])) is None:
+            raise UserError(
+                f"the tokenizer cannot part the prompt in {chat.place} from its answer: "
+                "end the prompt with a whole word, and begin the answer with a blank"
+            )
+        note = Note("Kept the prompt's last token apart from the answer in ", "record", is_newer=True)
+        return found, [] if found is whole else [note]
 
     def _ending(self, following: NDArray[np.int64]) -> NDArray[np.int64]:
         """Some models end an answer by beginning the next turn. This is that stop, after any blanks."""
@@ -160,38 +200,9 @@ class ChatEncoder:
         role = "tool" if chat.messages[-1].get("tool_calls") else "user"
         longer = chat._replace(messages=[*chat.messages, {"role": role, "content": "?"}])
         with suppress(*TEMPLATE_ERRORS, UserError):  # The template may forbid that.
-            tokens, ends = self._tokens_of(text := self._template.render(longer))
-            return self._ending(tokens[ends > self._end_of(longer, len(chat.messages), text)])
+            tokens, ends = self._tokens_of((rendering := Rendering(self._template, longer)).text)
+            return self._ending(tokens[ends > rendering.end_of(len(chat.messages))])
         return np.zeros(0, np.int64)
-
-    def _end_of(self, chat: Chat, count: int, text: str, *, prompt: bool = False) -> int:
-        """Where the first `count` messages end in `text`, or with `prompt` where the next answer begins.
-
-        A template may render them otherwise once more follow: it may move the system prompt, or drop old
-        reasoning. Then a mark in the last of them shows from where on to compare the two renderings.
-        """
-        if text.startswith(part := self._template.render(chat, count, prompt=prompt)):
-            return len(part)
-        for number in reversed(range(count)):
-            messages = chat.messages.copy()
-            messages[number] = with_mark(messages[number])
-            marked = chat._replace(messages=messages)
-            part, whole = self._template.render(marked, count, prompt=prompt), self._template.render(marked)
-            if part.count(MARK) == whole.count(MARK) == 1:
-                after = whole.partition(MARK)[2]
-                if text.endswith(rest := after[_shared_length(after, part.partition(MARK)[2]) :]):
-                    return len(text) - len(rest)
-            if prompt or messages[number]["role"] != "assistant":  # Beside a call, text may not be shown.
-                break
-        raise _untraceable(chat)
-
-
-def _counts(message: Message, chat: Chat) -> bool:
-    if message["role"] != "assistant":
-        return False
-    if (weight := message.get("weight")) not in (None, 0, 1):
-        raise UserError(f"an answer in {chat.place} has the `weight` {weight!r:.20}: give it 0 or 1")
-    return weight != 0
 
 
 def _text_of(message: Message) -> str:
@@ -201,7 +212,7 @@ def _text_of(message: Message) -> str:
 
 def _notes_on_turns(chat: Chat) -> list[Note]:
     """What is odd about its turns. If an unknown role seems to be that of the answers, it is refused."""
-    answers = [message for message in chat.messages if _counts(message, chat)]
+    answers = [message for message in chat.messages if counts(message, chat)]
     roles = [message["role"] for message in chat.messages]
     unknown = [role for role in roles if role not in ROLES]
     if unknown and "assistant" not in roles:
@@ -218,16 +229,3 @@ def _notes_on_turns(chat: Chat) -> list[Note]:
     return notes + [
         Note("Learnt ", "empty answer", ", which teaches the model to say nothing") for _ in empty
     ]
-
-
-def _untraceable(chat: Chat) -> UserError:
-    return UserError(
-        f"the chat template does not keep the answers of {chat.place} apart from the rest: "
-        "leave that out, or set the task's `tokenizer` to one with another template"
-    )
-
-
-def _shared_length(text: str, prompt: str) -> int:
-    """Some templates prompt for more than they keep of an earlier turn, such as a place to think."""
-    pairs = enumerate(zip(text, prompt, strict=False))
-    return next((at for at, (a, b) in pairs if a != b), min(len(text), len(prompt)))

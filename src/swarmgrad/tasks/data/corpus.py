@@ -49,12 +49,22 @@ class _Index(msgspec.Struct, frozen=True):
     """A migrated run has no dataset. It trains on plain shards of these lengths, before the other two."""
     measures_all: bool | msgspec.UnsetType = msgspec.UNSET
     """Whether the loss covers all held-out tokens. Releases up to 0.4.0 measured only a few batches."""
+    fills_blank: bool | msgspec.UnsetType = msgspec.UNSET
+    """Whether the last batch of padded windows is filled with blank ones. Up to 0.5.0 it had repeats."""
+
+
+_BLANK_FILLED = _Index(CONVERSATIONS, measures_all=True, fills_blank=True)
+
+
+def fills_blank(shards: Sequence[bytes]) -> bool:
+    """Whether the corpus whose plain shards have these digests may have blank rows."""
+    return digest(msgspec.msgpack.encode(_BLANK_FILLED)) in shards
 
 
 def has_old_split(shards: Sequence[bytes]) -> bool:
     """Whether a release up to 0.4.0 cut the corpus whose plain shards have these digests."""
     indexes = (_Index(token_type, measures_all=True) for token_type in get_args(TokenType))
-    return not any(digest(msgspec.msgpack.encode(index)) in shards for index in indexes)
+    return not any(digest(msgspec.msgpack.encode(index)) in shards for index in (*indexes, _BLANK_FILLED))
 
 
 def check_length(tokens: int, window: int, *, is_padded: bool = False) -> None:
@@ -118,7 +128,8 @@ def cut_corpus(
         del pending[-size:]
     if len(pending) < size:
         raise UserError("the data only repeats a few lines, which leaves nothing to train on: add text")
-    yield from _batches(np.frombuffer(pending, token_type), window, window - overlap, rows)
+    is_blank = not (overlap or source.keeps_repeats or source.keeps_old_split)
+    yield from _batches(np.frombuffer(pending, token_type), window, window - overlap, rows, blank=is_blank)
     source.held_out_tokens = _count(content, token_type, window)
     if source.keeps_old_split:
         source.held_out_tokens = _count(
@@ -129,7 +140,8 @@ def cut_corpus(
     withheld = source.validation.tokens if source.validation else _count(content, token_type, window)
     source.unmeasured_tokens = withheld - source.held_out_tokens
     yield content
-    yield msgspec.msgpack.encode(_Index(token_type, [], msgspec.UNSET if source.keeps_old_split else True))
+    index = _Index(token_type, [], msgspec.UNSET if source.keeps_old_split else True)
+    yield msgspec.msgpack.encode(_BLANK_FILLED if is_blank else index)
 
 
 class _HeldOut:
@@ -209,13 +221,18 @@ class _HeldOut:
             yield from (passage[at : at + size] for at in range(0, len(passage), size))
 
 
-def _batches(tokens: NDArray[np.integer], window: int, stride: int, rows: int) -> Iterator[bytes]:
-    """The last window ends with the last token, and the last batch is filled with windows of the first."""
+def _batches(
+    tokens: NDArray[np.integer], window: int, stride: int, rows: int, *, blank: bool = False
+) -> Iterator[bytes]:
+    """The last window ends with the last token. `blank` windows, or else the first, fill the last batch."""
     last = len(tokens) - window
     starts = np.minimum(np.arange(0, last + stride, stride), last)
     order = np.argsort(draw_integers("corpus order", 0, len(starts), 1 << 62), kind="stable")
     groups = np.resize(starts[order], (-(-len(starts) // rows), rows))
-    return map(BatchData, np.lib.stride_tricks.sliding_window_view(tokens, window)[groups])
+    batches = np.lib.stride_tricks.sliding_window_view(tokens, window)[groups]
+    if blank:
+        batches.reshape(-1, window)[len(starts) :] = PADDING
+    return map(BatchData, batches)
 
 
 def _spread_windows(tokens: NDArray[np.integer], window: int, rows: int) -> NDArray[np.integer]:
@@ -240,6 +257,8 @@ class Corpus:
             return self._batch_from_plain_shard(seed, rows, self._index.lengths)
         tokens = np.frombuffer(self._setup.batch(seed), self._index.token_type)
         windows = tokens.reshape(-1, self._window)
+        if self._index.fills_blank is True:
+            windows = windows[(windows != PADDING).any(1)]
         first = draw_integers("corpus rows", seed, 1, len(windows))[0] if rows < len(windows) else 0
         return np.roll(windows, -first, 0)[:rows].astype(np.int64)
 

@@ -1,5 +1,7 @@
 """The fields beside a record's tokens that say which of them are read, and which are predicted."""
 
+import json
+import re
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
@@ -14,6 +16,7 @@ LABELS = "labels", *LOSS_MASKS
 BESIDE_TOKENS = *LABELS, "attention_mask", "position_ids", "seq_lengths", "shift_labels"
 
 Tokens = NDArray[np.integer]
+PRINTED_TOKENS = re.compile(r"\s*\[\s*\d+[\s,][\d\s,.]*\]\s*")
 
 
 class Labelled(NamedTuple):
@@ -28,6 +31,27 @@ class Labelled(NamedTuple):
     def has_prompt(self) -> bool:
         """The first token has nothing to be predicted from, so its label says nothing."""
         return not self.predicted[1:].all()
+
+
+def from_cells(record: Mapping[str, object], tokens: str, place: str) -> dict[str, object]:
+    """The record with its `tokens` and the lists beside them, where a table has printed those as text."""
+    lists = dict(record)
+    for name in tokens, *BESIDE_TOKENS:
+        if not isinstance(cell := record.get(name), str):
+            continue
+        if not (cell := cell.strip()) or (name == "labels" and not re.search(r"\[|\d[\s,;]+-?\d", cell)):
+            lists[name] = None  # It is the class of the whole record, or missing.
+            continue
+        # NumPy parts the items with blanks, and writes 1.0 as "1.".
+        items = re.sub(r"(?<=\d)\.(?!\d)", "", cell.lower()).strip("[]").replace(",", " ").split()
+        try:
+            lists[name] = json.loads(f"[{','.join(items)}]")
+        except (ValueError, RecursionError) as error:
+            raise UserError(
+                f"{name!r} in {place} is not a whole list of numbers, but {cell!r:.60}: "
+                "save the data as JSON Lines or Parquet"
+            ) from error
+    return lists
 
 
 def sequences(tokens: Tokens, record: Mapping[str, object], place: str) -> Iterator[Tokens | Labelled]:

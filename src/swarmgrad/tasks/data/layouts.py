@@ -1,5 +1,6 @@
 """Decides from the names of a file's fields which of them are trained on."""
 
+import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -17,6 +18,8 @@ PROMPTS = "instruction", "prompt", "question", "query", "problem"
 INPUTS = "context", "input"
 """What a prompt refers to. Most records may lack these."""
 ANSWERS = "completion", "output", "response", "answer", "solution"
+SWITCH_NAME = re.compile(r"mask|train|loss|weight", re.IGNORECASE)
+"""Part of the name of a field that may say which of a record's answers are to be learnt."""
 
 
 class Layout(NamedTuple):
@@ -35,8 +38,16 @@ class Layout(NamedTuple):
         """Those of a table that may be needed. `nested` says whether the main one holds lists."""
         wanted = {self.main, *(self.prompt or ANSWERS)}
         if nested or self.main != "text":
-            wanted |= {TOOLS, SETTINGS, HISTORY, VERDICT, *SYSTEMS, *MEDIA}
-        if nested or not set(LABELS).isdisjoint(names):
+            wanted |= {
+                TOOLS,
+                SETTINGS,
+                HISTORY,
+                VERDICT,
+                *SYSTEMS,
+                *MEDIA,
+                *filter(SWITCH_NAME.search, names),
+            }
+        if nested or self.main != "text" or not set(LABELS).isdisjoint(names):
             wanted |= {TOKENS, *BESIDE_TOKENS}
         return [name for name in names if name in wanted]
 

@@ -21,6 +21,7 @@ _OTHER_NAMES = {
     **dict.fromkeys(("observation", "function", "function_response", "tool_response"), "tool"),
 }
 _TEXT_PARTS, _REASONING_PARTS = ("text", "input_text", "output_text"), ("thinking", "reasoning")
+_GEMINI_CALLS, _GEMINI_RESULTS = ("functionCall", "function_call"), ("functionResponse", "function_response")
 _SWITCHES = "train", "training", "loss"
 """Other trainers leave an answer out of the loss if one of these is false."""
 
@@ -66,6 +67,8 @@ def read_message(given: Message, place: str, source: Source) -> Message:
     usual = _OTHER_NAMES.get(name, name if name in ROLES else role)
     if usual != role:
         source.note(Note(f"Read the role {role!r} as {usual!r} in ", "message", is_new="role" in given))
+    if isinstance(content, list) and any(map(_is_geminis_tool, content)):
+        usual, content = _with_geminis_tools(content, message, usual, place)
     if name in ("function_call", "tool_call") and content:
         calls, content = decoded(content), ""
         message["tool_calls"] = [_call(call, place) for call in (calls if type(calls) is list else [calls])]
@@ -84,15 +87,54 @@ def read_message(given: Message, place: str, source: Source) -> Message:
         source.note(Note("Wrote what a tool returned as JSON in ", "message", is_new=True))
         content = as_json(content)
     if isinstance(content, list):
+        if usual == "assistant":
+            _refuse_switches(content, place)
         content = _text_parts(content, message, place)
     elif not isinstance(content, str | None):
         raise UserError(f"a message in {place} has the `content` {content!r:.40}: write text there")
     return {"role": usual} | ({} if content is None else {"content": content}) | message
 
 
+def counts(message: Message, chat: Chat) -> bool:
+    """Whether it is an answer that is to be learnt."""
+    if message["role"] != "assistant":
+        return False
+    if (weight := message.get("weight")) not in (None, 0, 1):
+        raise UserError(f"an answer in {chat.place} has the `weight` {weight!r:.20}: give it 0 or 1")
+    return weight != 0
+
+
+def answers_of(chat: Chat) -> list[int]:
+    """The numbers of the messages that a model can be asked for, and is to learn."""
+    return [number for number, message in enumerate(chat.messages) if number and counts(message, chat)]
+
+
+def is_switch(value: object) -> bool:
+    """Whether this could say if something is to be learnt. Each trainer has its own name for such a key."""
+    if isinstance(value, dict):
+        return any(isinstance(item, bool | dict) and is_switch(item) for item in value.values())
+    if isinstance(value, list):
+        return bool(value) and all(map(is_switch, value))
+    return str(value).lower() in ("true", "false", "0", "1", "0.0", "1.0")
+
+
+def unknown_switch(key: str, owner: str, place: str) -> UserError:
+    return UserError(
+        f"{owner} in {place} has {key!r:.60}, which may say what is to be learnt, and is not read: "
+        'remove it, and give each answer that should not be learnt "weight": 0'
+    )
+
+
 def _has_parts(content: object) -> bool:
     kinds = (*_TEXT_PARTS, "image", "image_url")
     return isinstance(content, list) and any(type(x) is dict and x.get("type") in kinds for x in content)
+
+
+def _refuse_switches(parts: list[Any], place: str) -> None:
+    for part in parts:
+        for key in part if isinstance(part, dict) else ():
+            if key not in ("thought", "text", part.get("type")) and is_switch(part[key]):
+                raise unknown_switch(key, "a part of an answer", place)
 
 
 def _text_parts(parts: list[Any], message: Message, place: str) -> list[dict[str, str]]:
@@ -114,6 +156,30 @@ def _text_parts(parts: list[Any], message: Message, place: str) -> list[dict[str
     return texts
 
 
+def _is_geminis_tool(part: object) -> bool:
+    return isinstance(part, dict) and any(map(part.get, _GEMINI_CALLS + _GEMINI_RESULTS))
+
+
+def _with_geminis_tools(parts: list[Any], message: Message, role: str, place: str) -> tuple[str, object]:
+    """The message's role and content. Its calls move into the `message`."""
+    tools, rest = list(filter(_is_geminis_tool, parts)), [x for x in parts if not _is_geminis_tool(x)]
+    calls, results = (
+        [part[key] for part in tools for key in keys if isinstance(part.get(key), dict)]
+        for keys in (_GEMINI_CALLS, _GEMINI_RESULTS)
+    )
+    if len(calls) == len(tools) and all("name" in call for call in calls):
+        named = ({"name": call["name"], "arguments": call.get("args") or {}} for call in calls)
+        message["tool_calls"] = [_call(call, place) for call in named]
+        return role, rest or ""
+    if len(results) == len(parts) == 1 and "response" in results[0]:
+        message["name"] = results[0].get("name")
+        return "tool", as_json(results[0]["response"])
+    raise UserError(
+        f"a message in {place} has tools' parts that cannot be read: give each call a `name`, "
+        "and each `functionResponse` a `response` and a message of its own"
+    )
+
+
 def _call(call: object, place: str) -> dict[str, Any]:
     if not (isinstance(call, dict) and "name" in call):
         raise UserError(f"a tool call in {place} is not JSON with a `name` and `arguments`: write it so")
@@ -128,6 +194,24 @@ def decoded(value: object) -> object:
     return value
 
 
+def without_nulls(value: object) -> object:
+    """A table gives every object every key that any in its column has."""
+    if isinstance(value, dict):
+        kept = {"content", "value"} if "role" in value or "from" in value else set()
+        return {key: without_nulls(item) for key, item in value.items() if item is not None or key in kept}
+    if isinstance(value, list) and value and isinstance(value[0], dict):
+        return list(map(without_nulls, value))
+    return value
+
+
+def is_from_a_table(value: object) -> bool:
+    """Whether these messages have been given each other's keys, as a question is given null `tool_calls`."""
+    return isinstance(value, list) and any(
+        isinstance(item, dict) and item.get("role") == "user" and item.get("tool_calls", ()) is None
+        for item in value
+    )
+
+
 def as_json(value: object) -> str:
     return msgspec.json.format(msgspec.json.encode(value), indent=0).decode()
 
@@ -138,4 +222,7 @@ def listed(value: object, field: str, place: str) -> list[Any]:
         given = msgspec.json.decode(value) if isinstance(value, str) else value
         return msgspec.convert(given or [], list)
     except (msgspec.DecodeError, RecursionError) as error:
-        raise UserError(f"{field!r} in {place} is not a list in JSON ({error}): write it as one") from error
+        raise UserError(
+            f"{field!r} in {place} is not a list in JSON ({error}): "
+            "write it as one, or save the data as JSON Lines"
+        ) from error

@@ -10,14 +10,24 @@ from typing import Any, NamedTuple, cast
 import numpy as np
 
 from swarmgrad.errors import UserError
-from swarmgrad.tasks.data.labels import BESIDE_TOKENS, LABELS, Labelled, Tokens, sequences
+from swarmgrad.tasks.data.labels import (
+    BESIDE_TOKENS,
+    LABELS,
+    PRINTED_TOKENS,
+    Labelled,
+    Tokens,
+    from_cells,
+    sequences,
+)
 from swarmgrad.tasks.data.layouts import (
     ANSWERS,
+    CONVERSATIONS,
     HISTORY,
     INPUTS,
     MEDIA,
     PROMPTS,
     SETTINGS,
+    SWITCH_NAME,
     SYSTEMS,
     TOKENS,
     TOOLS,
@@ -32,8 +42,12 @@ from swarmgrad.tasks.data.messages import (
     decoded,
     has_usual_role,
     is_conversation,
+    is_from_a_table,
+    is_switch,
     listed,
     read_message,
+    unknown_switch,
+    without_nulls,
 )
 from swarmgrad.tasks.sources import UNREAD_FIELDS, Note, Source
 
@@ -41,7 +55,9 @@ Content = str | Tokens | Labelled | Chat
 
 _BLANK_LINES = re.compile(r"\A\s*[\r\n]")
 _NO_MESSAGES = re.compile(r"\s*(\[\s*\]|null)")
-_MESSAGES = re.compile(r"""(?=\s*\[\s*\{\s*['"]).*?['"](role|from)['"]\s*:""", re.DOTALL)
+_MESSAGES = re.compile(r"""(?=\s*\[\s*['"]?\{\s*\\?['"]).*?['"](role|from)\\?['"]\s*:""", re.DOTALL)
+_ROLE = re.compile(r"""['"](role|from)\\?['"]\s*:\s*\\?['"](user|assistant|human|gpt|model)\\?['"]""")
+_PRINTED_MESSAGES = re.compile(r"""\s*\[?(\{'|'\{")(role|content|from|value|tool_calls)['"]""")
 
 
 class Record(NamedTuple):
@@ -90,11 +106,14 @@ class _Reader:
         self._adds_prompt = isinstance(field, str) and bool(layout.prompt)
         self._quoted = False if layout.main == "text" else None
         """Whether the main field's strings hold conversations. The first with content decides."""
+        self._printed = False if layout.main == "text" or layout.prompt else layout.main == TOKENS or None
+        """Likewise, whether they hold tokens."""
         self._left_out = set(source.remarks.get(UNREAD_FIELDS, ()))
         self._place, self._unread = "", dict[str, Any]()
         """The place of the present record, and those of its fields that have not been taken yet."""
 
     def read(self, record: Record) -> list[Content]:
+        record = self._as_meant(record)
         self._place, self._unread = record.place, dict(record.fields)
         for name in self._layout.required:
             if name not in record.fields:
@@ -109,11 +128,30 @@ class _Reader:
             self._source.remarks[UNREAD_FIELDS] += new
         return found
 
+    def _as_meant(self, record: Record) -> Record:
+        """Undoes what a table does to the lists in a record that it writes out."""
+        place, fields = record
+        if isinstance(cell := fields.get(main := self._layout.main), str) and cell.strip():
+            if self._printed is None:
+                self._printed = bool(PRINTED_TOKENS.fullmatch(cell))
+            if self._printed:
+                return Record(place, from_cells(fields, main, place))
+            if isinstance(fields.get(TOKENS), str) and not fields.keys().isdisjoint(LABELS):
+                return Record(place, from_cells(fields, TOKENS, place))
+        if any(is_from_a_table(fields.get(name)) for name in (main, *self._layout.prompt)):
+            return Record(place, {name: without_nulls(value) for name, value in fields.items()})
+        return record
+
     def _single(self, record: Record) -> list[Content]:
         value = self._take_content(name := self._layout.main)
         if value is None:
             return []
         if isinstance(value, str):
+            if name in CONVERSATIONS and (not self._is_named or _ROLE.search(value)):
+                raise UserError(
+                    f"{name!r} in {self._place} is a string, and no list of messages in JSON: save the data "
+                    f"as JSON Lines, or if it is plain text to be learnt whole, name that field 'text'"
+                )
             _refuse_unread_labels(record, name)
             if not self._is_named:
                 _refuse_unread_answer(record, name, value)
@@ -204,6 +242,12 @@ class _Reader:
                     f"{self._place} has {name!r} beside its text, and the model reads only text: "
                     "leave such records out, or remove that field"
                 )
+        for name in filter(SWITCH_NAME.search, self._unread):
+            # A whole record that is switched on is learnt anyway.
+            is_on = "mask" not in name.lower() and str(self._unread[name]).lower() in ("true", "1", "1.0")
+            is_for_tokens = name in BESIDE_TOKENS and self._unread.get(TOKENS) is not None
+            if not (is_on or is_for_tokens) and is_switch(decoded(self._unread[name])):
+                raise unknown_switch(name, "the record", self._place)
         for name in SYSTEMS:
             if isinstance(given := self._unread.get(name), dict) and "parts" in given:  # As Gemini has it.
                 self._unread[name] = given["parts"]
@@ -229,13 +273,13 @@ class _Reader:
     def _take_part(self, name: str) -> object:
         """The same for a prompt or an answer, which may also be a number, or JSON that is no conversation."""
         value = self._take(name)
-        if isinstance(value, str) and _MESSAGES.match(value):
-            if is_conversation(messages := decoded(value)) and has_usual_role(cast(list[Message], messages)):
-                return messages
-            if value.lstrip().startswith(("[{'role'", "[{'content'")):
-                raise UserError(
-                    f"{name!r} in {self._place} has messages as Python prints them: write them as JSON"
-                )
+        messages = decoded(value) if isinstance(value, str) and _MESSAGES.match(value) else None
+        if is_conversation(messages) and has_usual_role(cast(list[Message], messages)):
+            return messages
+        if isinstance(value, str) and _PRINTED_MESSAGES.match(value) and _ROLE.search(value):
+            raise UserError(
+                f"{name!r} in {self._place} has messages as Python prints them: write them as JSON"
+            )
         if is_conversation([value]):
             return [value]
         return str(value) if type(value) in (int, float) else _unless_empty(value)

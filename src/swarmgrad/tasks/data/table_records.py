@@ -10,9 +10,12 @@ from contextlib import suppress
 from pathlib import Path
 from typing import IO, Any
 
+import numpy as np
+
 from swarmgrad.errors import UserError
+from swarmgrad.tasks.data.labels import BESIDE_TOKENS
 from swarmgrad.tasks.data.layouts import Field, choose_layout
-from swarmgrad.tasks.data.messages import decoded
+from swarmgrad.tasks.data.messages import decoded, without_nulls
 from swarmgrad.tasks.data.records import Record
 from swarmgrad.tasks.extras import require
 
@@ -21,6 +24,7 @@ TABLE_ROWS = 256
 _ARROW, _MOST_PADDING = b"ARROW1", 64
 _ARROW_MESSAGE, _PARQUET = b"\xff" * 4, b"PAR1"
 _JSON_TYPE = "extension<arrow.json"
+_SHORT_FLOATS = {"float": np.float32, "halffloat": np.float16}
 TABLE_STARTS = _ARROW, _ARROW_MESSAGE, _PARQUET
 
 _Batch = tuple[list[str], Any]
@@ -130,9 +134,10 @@ def _columns(schema: Any, field: Field, path: Path) -> list[str]:
 
 def _rows_of(batch: Any, names: list[str]) -> Iterator[dict[str, object]]:
     nested = {x.name: x.type for x in batch.schema if x.type.num_fields and _JSON_TYPE in str(x.type)}
+    nested |= {x.name: x.type for x in batch.schema if "float" in str(x.type) and x.name not in BESIDE_TOKENS}
     whole = [x for x in batch.schema if str(x.type).startswith(_JSON_TYPE)]
     for row in batch.to_pylist():
-        row = {name: _without_nulls(row.get(name)) for name in names}
+        row = {name: without_nulls(row.get(name)) for name in names}
         row |= {x.name: text for x in whole if isinstance(text := _decoded(row[x.name], x.type), str)}
         yield row | {name: _decoded(row[name], kind) for name, kind in nested.items()}
 
@@ -147,14 +152,6 @@ def _decoded(value: object, kind: Any) -> object:
         return value[0], _decoded(value[1], kind.field(1).type)
     if isinstance(value, str) and _JSON_TYPE in str(kind):
         return decoded(value)
-    return value
-
-
-def _without_nulls(value: object) -> object:
-    """A table gives every object every key that any in its column has."""
-    if isinstance(value, dict):
-        kept = {"content", "value"} if "role" in value or "from" in value else set()
-        return {key: _without_nulls(item) for key, item in value.items() if item is not None or key in kept}
-    if isinstance(value, list) and value and isinstance(value[0], dict):
-        return list(map(_without_nulls, value))
+    if isinstance(value, float) and str(kind) in _SHORT_FLOATS:  # Widened, 3.8 would be 3.799999952316284.
+        return float(str(_SHORT_FLOATS[str(kind)](value)))
     return value

@@ -1,7 +1,8 @@
 """Renders conversations with a chat template, and makes sure that the template loses nothing unannounced.
 
 Templates take a message in different forms, and ignore what they do not know. So each conversation is also
-rendered with a mark in each of its pieces. A mark that is missing shows a piece that the template drops.
+rendered with a mark in each of its pieces. A mark that is missing shows a piece that the template drops,
+and the others show where each piece lies.
 """
 
 import inspect
@@ -10,20 +11,30 @@ from collections.abc import Iterator
 from datetime import datetime
 from functools import cache
 from itertools import product
-from typing import Any
+from typing import Any, NamedTuple
 
 from jinja2 import Environment, TemplateError
 from transformers.utils import chat_template_utils
 
 from swarmgrad.errors import UserError
 from swarmgrad.tasks.data.layouts import SETTINGS, TOOLS
-from swarmgrad.tasks.data.messages import REASONING, Chat, Message, as_json, decoded, listed
+from swarmgrad.tasks.data.messages import (
+    REASONING,
+    Chat,
+    Message,
+    answers_of,
+    as_json,
+    decoded,
+    is_switch,
+    listed,
+    unknown_switch,
+)
 from swarmgrad.tasks.sources import Note
 
 TEMPLATE_ERRORS = TemplateError, TypeError, ValueError
 MARK = "swarmgrad7f3a9c1emark"
 
-_END_OF_THOUGHT = "</think>"
+THOUGHT, END_OF_THOUGHT = "<think>", "</think>"
 _KNOWN_KEYS = {"role", "content", "tool_calls", "tool_call_id", "weight", *REASONING}
 _UNSHOWN = ", which the chat template does not show"
 _OTHER_TEMPLATE = "or set the task's `tokenizer` to one whose template shows"
@@ -35,6 +46,17 @@ class _StoppedClock:
     @staticmethod
     def now() -> datetime:
         return datetime(2026, 1, 1)
+
+
+class Fitted(NamedTuple):
+    """A conversation in a form that the template renders whole."""
+
+    chat: Chat
+    notes: list[Note]
+    marked: Chat
+    """The same, with a mark in each piece."""
+    owners: dict[str, int]
+    """For each mark that the template shows, the number of its message."""
 
 
 class Template:
@@ -52,7 +74,7 @@ class Template:
         )
         return str(text)
 
-    def fit(self, chat: Chat) -> tuple[Chat, list[Note]]:
+    def fit(self, chat: Chat) -> Fitted:
         """The conversation in the first form that the template renders whole, and what to say about it."""
         if reserved := self._arguments & (chat.settings or {}).keys():
             raise UserError(
@@ -64,26 +86,30 @@ class Template:
         elif decoded(chat.tools):
             notes.append(_tools_left_out())
         source = self._tokenizer.get_chat_template(tools=tools)
-        for message in chat.messages:
-            unread = (key for key in message if key not in _KNOWN_KEYS and not _reads_key(source, key))
-            notes += (Note(f"Left out the {key!r:.60} of ", "message", _UNSHOWN) for key in unread)
+        notes += (Note(f"Left out the {key!r:.60} of ", "message", _UNSHOWN) for key in unread(chat, source))
         failures: list[Exception] = []
         for messages in _forms(chat.messages):
             form = chat._replace(messages=messages, tools=tools)
             try:
-                return form, notes + _changes(chat.messages, messages) + self._losses(form, chat.messages)
+                fitted = self._marked(form, chat.messages)
+                return fitted._replace(notes=notes + _changes(chat.messages, messages) + fitted.notes)
             except (*TEMPLATE_ERRORS, UserError) as error:
                 if not any(isinstance(message.get("content"), list) for message in messages):
                     failures.append(error)
         # A form that the template can render shows the true cause better than one at which it fails.
         raise next((failure for failure in failures if isinstance(failure, UserError)), failures[0])
 
-    def _losses(self, chat: Chat, given: list[Message]) -> list[Note]:
-        """Notes on what the template leaves out by design. Anything else that it drops is refused."""
+    def _marked(self, chat: Chat, given: list[Message]) -> Fitted:
+        """It has notes on what the template leaves out by design. Anything else that it drops is refused."""
         marks, last = _Marks(chat.place), len(chat.messages) - 1
-        messages = [marks.message(each, is_last=at == last) for at, each in enumerate(chat.messages)]
+        messages, owners = [], list[int]()
+        for at, each in enumerate(chat.messages):
+            messages.append(marks.message(each, is_last=at == last))
+            owners += [at] * (len(marks.losses) - len(owners))
         tools = marks.tools(chat.tools) if isinstance(chat.tools, list) else None
-        text = self.render(chat._replace(messages=messages, tools=tools))
+        text = self.render(marked := chat._replace(messages=messages, tools=tools))
+        for answer in answers_of(chat)[-1:]:  # Its prompt is what the model reads, and may show more.
+            text += self.render(marked, answer, prompt=True)
         if any(shown in text for shown in _reprs(messages, given)):
             raise UserError(
                 f"the chat template writes a message of {chat.place} as Python's own lists and tables: "
@@ -92,7 +118,20 @@ class Template:
         lost = [loss for number, loss in enumerate(marks.losses) if _mark(number) not in text]
         if refusals := [loss for loss in lost if isinstance(loss, str)]:
             raise UserError(refusals[0])
-        return [loss for loss in lost if isinstance(loss, Note)]
+        shown = {_mark(number): owner for number, owner in enumerate(owners) if _mark(number) in text}
+        return Fitted(chat, [loss for loss in lost if isinstance(loss, Note)], marked, shown)
+
+
+def unread(chat: Chat, template: str = "") -> list[str]:
+    """The keys of the messages that nothing reads. One that may switch an answer off is refused."""
+    found = []
+    for message in chat.messages:
+        for key in message:
+            if key not in _KNOWN_KEYS and not _reads_key(template, key):
+                if message["role"] == "assistant" and message.get("weight") != 0 and is_switch(message[key]):
+                    raise unknown_switch(key, "an answer", chat.place)
+                found.append(key)
+    return found
 
 
 def _mark(number: int) -> str:
@@ -118,13 +157,13 @@ class _Marks:
             mark = self._new(thought)
             marked |= {key: message[key] + mark for key in keys}
         if isinstance(content := message.get("content"), str) and role == "assistant":
-            before, end, after = content.partition(_END_OF_THOUGHT)
-            if end and before.replace("<think>", "").strip():
+            before, end, after = content.partition(END_OF_THOUGHT)
+            if end and before.replace(THOUGHT, "").strip():
                 marked["content"] = before + self._new(thought) + end + after
         if content:
             loss = self._refusal(f"a message with the role {role!r:.60}", "give it another role", "that role")
             beside = Note("Left out the text beside a tool call in ", "answer", _UNSHOWN)
-            marked = with_mark(marked, self._new(beside if calls else loss))
+            marked = _with_marked_text(marked, self._new(beside if calls else loss))
         if calls:
             loss = self._refusal("a tool call", "write the call into the answer's `content`", "tool calls")
             marked["tool_calls"] = [_with_marked_name(call, self._new(loss)) for call in calls]
@@ -142,7 +181,14 @@ class _Marks:
         return f"the chat template drops {piece} in {self._place}: {advice}, {_OTHER_TEMPLATE} {kind}"
 
 
-def with_mark(message: Message, mark: str = MARK) -> Message:
+def with_mark(message: Message) -> Message:
+    """The mark is in its last call if it has one, since a template may hide or forbid text beside that."""
+    if calls := message.get("tool_calls"):
+        return message | {"tool_calls": [*calls[:-1], _with_marked_name(calls[-1], MARK)]}
+    return _with_marked_text(message, MARK)
+
+
+def _with_marked_text(message: Message, mark: str) -> Message:
     if isinstance(content := message.get("content") or "", list):
         return message | {"content": [*content, {"type": "text", "text": mark}]}
     return message | {"content": f"{content}{mark}"}
