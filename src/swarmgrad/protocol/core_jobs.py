@@ -51,6 +51,8 @@ class ModelState:
     """The digest of the radii that bound the next step."""
     radius: float | None = field(default=None, compare=False)
     """For the log: that of the whole vector in this step, if the step has just been applied."""
+    was_rebuilt: bool = field(default=False, compare=False)
+    """For the log: the host has found the model damaged since the step before, and has replayed it."""
 
 
 @dataclass(frozen=True)

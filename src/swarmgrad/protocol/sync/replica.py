@@ -326,6 +326,8 @@ class Replica:
             self._distrust(step - 1, step)
             return self.advance()
         self.model = model
+        if model.was_rebuilt:
+            ctx.note("rebuilding", step=step - 1)
         figures = work.figures(ctx.me if ctx.seated else None)
         ctx.reach(Milestone.APPLIED, step, state_hash=model.state_hash.hex(), radius=model.radius, **figures)
         self._aggregate_store.forget(lambda old, _: old <= step)
