@@ -90,9 +90,11 @@ def _new_works(draft: Draft, crews: list[Crew]) -> list[Work]:
     training, workload = draft.state.training, draft.rules.workload
     batches = queue.take(draft, min(workload.step_batches, len(crews) * workload.job_batches))
     lag, works = training.step * workload.step_batches - steps.progress(draft.run, training), []
-    takes_turns = draft.state.revision >= 2 or len(batches) < len(crews)
-    turn = training.step % len(crews) if batches and takes_turns else 0
-    for first, crew in enumerate((crews[turn:] + crews[:turn])[: len(batches)]):
+    is_few = len(batches) < len(crews)
+    turn = training.step % len(crews) if batches and (is_few or draft.state.revision >= 2) else 0
+    hands = list(enumerate((crews[turn:] + crews[:turn])[: len(batches)]))
+    # If every crew has a job, the jobs keep the crews' order.
+    for first, crew in hands if is_few else hands[-turn:] + hands[:-turn]:
         job = UpdateJob(
             training.step, draft.state.amendments.enacted, tuple(batches[first :: len(crews)]), lag
         )
