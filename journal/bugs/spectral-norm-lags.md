@@ -13,7 +13,7 @@ These are the distances from the two unit vectors of a run after four steps:
 | PyTorch | 0.033 | 0.019 |
 | PyTorch with that rule | 0.001 | 0.005 |
 
-**Fix.** Founding refuses a buffer that a batch changes and leaves with a length of one. That finds both of PyTorch's spectral norms, and one that is written by hand. The cost is that such a model cannot be trained.
+**Fix.** Founding refuses a buffer that a batch changes and leaves with a length of one. That finds both of PyTorch's spectral norms, and one that is written by hand. The cost is that such a model cannot be trained, although the one in the test of parity had reached PyTorch's loss.
 
 Runs that are already founded keep the lag. A run could spare the buffers that hold negative values from the start, since those are no variances. That would change how a step is applied, and was not tried.
 

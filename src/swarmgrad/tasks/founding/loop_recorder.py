@@ -315,7 +315,9 @@ class Recorder:
                 seconds = math.inf if has_short_group else RUNNING_ON_SECONDS
                 self._runs_on_until = min(time.monotonic() + seconds, self._deadline)
                 self._calls.watch_rates_and_frozen_weights()
-            may_run_on = is_last and time.monotonic() < (self._runs_on_until or 0)
+            may_run_on = is_last and (
+                self._is_in_short_group or time.monotonic() < (self._runs_on_until or 0)
+            )
             if (enough and not may_run_on) or idle >= MOST_IDLE_BATCHES:
                 break
         if is_last:

@@ -26,6 +26,7 @@ from swarmgrad.tasks.founding.loop_values import (
     Scope,
     Values,
     attribute_of,
+    distinct,
     items_of,
     leaves_of,
     result_of,
@@ -245,7 +246,7 @@ class _Reader:
             case ast.Attribute(holder, name) if name != "grad":
                 holders = self._evaluate(holder)
                 for made in (x for x in holders if isinstance(x, Made)):
-                    made.fields[name] = made.fields.get(name, []) + values
+                    made.fields[name] = distinct(made.fields.get(name, []) + values)
                 self._change(holders, target, name)
             case ast.Subscript(holder, key):
                 named = key.value if isinstance(key, ast.Constant) and isinstance(key.value, str) else None
@@ -259,7 +260,7 @@ class _Reader:
         if is_read and not (values and before.issuperset(map(id, values))):
             reason = self._here(target).reason(f"sets `{name}`, which the task reads", _STATE)
             self._writes.append(_Write(reason, is_exported=False))
-        scope.variables[name] = scope.lookup(name) + values if self._guards else values
+        scope.variables[name] = distinct(scope.lookup(name) + values if self._guards else values)
 
     def _change(self, holders: Values, node: ast.expr, key: str | None = None, *, by: str = "") -> None:
         """`key` is the attribute or the item that is replaced, and `by` the call that changes them."""
@@ -332,9 +333,9 @@ class _Reader:
             parts = items_of(result_of("modules", receivers, []))
             for function in arguments[0]:
                 self._follow(function, [parts], {})
-        given = list(leaves_of([x for values in (*arguments, *named.values()) for x in values]))
+        given = leaves_of([x for values in (*arguments, *named.values()) for x in values])
         self._note_training(node, receivers, given, callees)
-        self._note_change(node, receivers, list(leaves_of(arguments[0])) if arguments else [], given)
+        self._note_change(node, receivers, leaves_of(arguments[0]) if arguments else [], given)
         return results + result_of(name, receivers, arguments)
 
     def _note_training(self, node: ast.Call, receivers: Values, given: Values, callees: Values) -> None:

@@ -7,7 +7,7 @@ hands on its arguments or views of them.
 import ast
 import inspect
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cache
 from itertools import islice
@@ -22,6 +22,9 @@ from swarmgrad.tasks.custom.reach import MOST_ITEMS, attributes, closure_of
 
 Values = list[Any]
 Definition = ast.FunctionDef | ast.Lambda
+
+DEEPEST = 3
+"""An optimizer's groups are a list of dictionaries of lists."""
 
 _HAND_ON = {"list", "tuple", "dict", "iter", "reversed", "sorted", "filter", "chain"}
 _HAND_ON |= {"tqdm", "compile", "DataParallel", "DistributedDataParallel"}
@@ -96,7 +99,7 @@ def _definitions(file: str) -> dict[tuple[str, int], Definition]:
 
 
 def attribute_of(holders: Values, name: str) -> Values:
-    return [value for holder in holders for value in _attribute(holder, name)]
+    return distinct(value for holder in holders for value in _attribute(holder, name))
 
 
 def _attribute(holder: Any, name: str) -> Values:
@@ -116,7 +119,11 @@ def _attribute(holder: Any, name: str) -> Values:
 
 def items_of(holders: Values, key: object = None) -> Values:
     """What they hold under a constant `key`, or else all that they hold. A tensor's items are views of it."""
-    return [item for holder in holders for item in islice(_items(holder, key), MOST_ITEMS)]
+    return distinct(islice((item for holder in holders for item in _items(holder, key)), MOST_ITEMS))
+
+
+def distinct(values: Iterable[Any]) -> Values:
+    return list({id(value): value for value in values}.values())
 
 
 def _items(holder: Any, key: object) -> Iterable[Any]:
@@ -139,12 +146,13 @@ def unpacked(values: Values, place: int, length: int) -> Values:
     return [*(value for row in rows for value in row.places[place]), *leaves_of(others)]
 
 
-def leaves_of(values: Values, depth: int = 3) -> Iterator[Any]:
+def leaves_of(values: Values) -> Values:
     """The values and whatever plain containers among them hold."""
-    for value in values:
-        yield value
-        if depth and isinstance(value, list | tuple | dict | Row):
-            yield from leaves_of(items_of([value]), depth - 1)
+    found = level = values
+    for _ in range(DEEPEST):
+        level = items_of([value for value in level if isinstance(value, list | tuple | dict | Row)])
+        found = found + level
+    return [value for value in distinct(found) if not isinstance(value, int | float | str)]
 
 
 def result_of(name: str, receivers: Values, arguments: list[Values]) -> Values:
