@@ -25,6 +25,7 @@ A limit has an argument that no fix is possible.
 - [With very few dialable members, each is linked to everybody](relays-link-to-everybody.md)
 - [Rot in a task's files can reach a signed gradient](rot-reaches-a-gradient.md)
 - [BLS signing is not strictly constant in time](signing-time-varies.md)
+- [A peer can take more memory than `init` says](memory-limit-taken-for-free-memory.md)
 - [A file that the task must open can displace a last copy](a-needed-file-displaces-a-shard.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)

@@ -8,4 +8,8 @@
 
 **Fix.** What the process or its cgroup holds is subtracted, and the choice goes by the whole forecast. So some peers that only just fitted now map their model, which takes more disk.
 
+One of four members with 20M floats peaked at 825 MB, which is 1.26 times its forecast, and `ulimit` counted 962 MB, mostly for the stacks of 13 threads. So the margin went from 1.25 to 1.35, and those stacks are set aside under `ulimit`.
+
+**Open.** With mapped files such a member takes about 600 MB, and runs out under a `ulimit -d` of 700 MB, although `init` names about 500. It then exits, and loses nothing. What the forecast leaves out was not traced, and no test shows it.
+
 **Tests.** The last three in `tests/node/test_machines.py`.

@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import os
+import threading
 from types import SimpleNamespace
 
 import psutil
@@ -77,11 +78,12 @@ def test_what_the_process_holds_counts_against_its_ulimit(monkeypatch):
     monkeypatch.setattr(capacity.resource, "getrlimit", lambda _: (limit, limit))
     before, held = capacity.free_memory(), bytearray(200_000_000)
     assert capacity.free_memory() <= before - 0.9 * len(held)
+    assert before <= 400_000_000 - (capacity.THREADS - threading.active_count() - 1) * capacity.STACK_BYTES
 
 
 def test_a_peer_maps_its_model_unless_its_whole_forecast_fits(monkeypatch):
     run = WatchedSwarm(1, floats=20_000_000).run
     least = capacity.peak_memory(run, Settings()) + capacity.library_bytes(run)
-    for share, is_mapped in (1.05, True), (1.3, False):
+    for share, is_mapped in (1.05, True), (1.4, False):
         monkeypatch.setattr(capacity, "free_memory", lambda share=share: share * least)
         assert capacity.fit_memory(run, Settings()).mapped == is_mapped

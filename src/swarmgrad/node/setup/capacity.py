@@ -2,6 +2,7 @@
 
 import resource
 import shutil
+import threading
 from collections.abc import Iterator
 from contextlib import suppress
 from math import ceil, inf
@@ -43,8 +44,10 @@ HELD_TRIES = 2
 """A member holds its update, its column's inputs and all slices, and still serves those of the last try."""
 ESTIMATE_SLACK = 1.2
 """A real peer has taken this many times the estimate of its whole memory."""
-ROOMY = 1.25
+ROOMY = 1.35
 """A peer maps its model from files unless it has this many times the memory to do without."""
+THREADS, STACK_BYTES = 14, 8 << 20
+"""A peer starts about so many, and `ulimit` counts their stacks although they stay nearly empty."""
 FREE_DISK_SHARE = 0.5
 """The most that a peer takes unasked."""
 LEAST_LEDGER_ROOM, USUAL_LEDGER_ROOM = 16_000_000, 4 * ROTATE_BYTES
@@ -250,7 +253,8 @@ def free_memory() -> int:
     left = [psutil.virtual_memory().available]
     if (own := resource.getrlimit(resource.RLIMIT_DATA)[0]) != resource.RLIM_INFINITY:
         used = psutil.Process().memory_info()
-        left.append(own - getattr(used, "data", used.rss))
+        stacks = max(0, THREADS - threading.active_count()) * STACK_BYTES
+        left.append(own - getattr(used, "data", used.rss) - stacks)
     with suppress(OSError):
         for file in _cgroup_limits():
             with suppress(OSError, ValueError):
