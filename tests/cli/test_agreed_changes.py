@@ -64,3 +64,25 @@ def test_root_leaves_another_users_folder_alone(collective, cli, monkeypatch):
     for words in ("init", collective.folder / "run.toml", "--from"), ("migrate",), ("switch", "0", "--home"):
         assert "sudo -u" in cli(*words, home.path, fails=True)
     assert sorted(home.path.rglob("*")) == before
+
+
+def test_a_successor_from_before_new_data_counts_the_epochs_of_the_old(collective):
+    (collective.folder / "ramp.py").write_text(RAMP.replace("> 0.0105", "> 1e9"))
+    (data := collective.folder / "data").write_text("a b c d e f")
+    (file := collective.folder / "run.toml").write_text(
+        'name = "n"\nepochs = 100_000\n[task]\nname = "ramp:make"\ndata = ["data"]\n'
+        "[rules]\nstep_batches = 2\n"
+    )
+    home = Home(collective.folder / "organizer")
+    collective.succeed("init", file, "--home", home.path, "--address", collective.address())
+    (peer := collective.join("organizer", "--archive")).advances()
+    amend(collective, "--pause")
+    peer.until(lambda: peer.events("amended"))
+    data.write_text("g h i j")
+    amend(collective, file, "--resume")
+    peer.advances()
+    peer.leave()
+    data.write_text("a b c d e f")
+    collective.succeed("init", file, "--from", home.path, "--at-step", 3)
+    run = home.run()
+    assert (run.steps, run.origin.place.next - len(run.origin.place.returned)) == (300_000, 6)

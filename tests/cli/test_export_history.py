@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import stored_run
 from tests.cli.test_model_card import RUN
 from tests.tasks.test_hf_exports import llama, saved
 
@@ -68,6 +69,12 @@ def test_a_fine_tunes_card_has_the_loss_on_the_data_that_its_step_had(collective
     peer.advances()
     peer.leave()
     assert facts() == before
+    first, present = Home(home).run().task, stored_run(Home(home)).task
+    copy = Home(shutil.copytree(home, folder / "copy"))
+    for name in set(first.shard_names) - set(present.shard_names):
+        (copy.shards / name.hex()).unlink()
+    card, *others = exported(cli, copy.path, folder / "model", "--step", 3, "--merge")
+    assert others == before[1] and b"Held-out loss" not in card
     collective.succeed("init", file, "--from", home)
     assert facts() == before
     file.write_text(file.read_text().replace("r = 2", "r = 2, lora_alpha = 64"))

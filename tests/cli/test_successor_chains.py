@@ -109,7 +109,7 @@ def state_of(home):
 def test_a_folder_that_lacks_steps_founds_no_successor_without_its_owners_word(pair):
     next(pair.organizer.packs.glob("aggregate.5.*")).unlink()
     before = pair.organizer.run_blob(), pair.organizer.settings()
-    for words in (), ("--at-step", 3):
+    for words in (), ("--at-step", 6):
         assert "the ledger has step 12" in pair.successor(pair.organizer, *words, fails=True)
     assert (pair.organizer.run_blob(), pair.organizer.settings()) == before
     pair.successor(pair.organizer, "--at-step", 4)
