@@ -6,6 +6,6 @@
 
 **Cause.** Four places counted every file at the top of the folder as the ledger's.
 
-**Fix.** One function counts the database, the run file and the log by their names. A few small files of the peer's own, such as its key and settings, no longer count towards the limit.
+**Fix.** One function counts the peer's own files by their names.
 
 **Test.** `test_an_owners_files_in_the_folder_cost_no_history_and_force_no_break` in `tests/node/test_limits.py`.

@@ -18,7 +18,12 @@ EARLIER = "earlier"
 """The folder that keeps the runs which a peer has left."""
 READY = ".successor"
 """The folder of a run that is about to take the present one's place."""
-_OWN_FILES = f"{DATABASE}*", "run.bin", "events.jsonl*", "losses.jsonl"
+_OWN_FILES = {
+    "key", "run.bin", "settings.json", "events.jsonl", "events.jsonl.1", "losses.jsonl", "pid", "trouble",
+    "usage.json", "code", "joined", "answers.json", "bookmark", "task-times.json", "invitations.json",
+    "answered", "unanswered",
+}  # fmt: skip
+"""Those at the top of a folder, besides the database's."""
 
 
 class Store:
@@ -212,16 +217,21 @@ class Store:
 
 
 def file_bytes(directory: Path, pattern: str) -> int:
+    return _total_bytes(directory.glob(pattern))
+
+
+def _total_bytes(paths: Iterable[Path]) -> int:
     total = 0
-    for path in directory.glob(pattern):
+    for path in paths:
         with suppress(FileNotFoundError):
             total += path.stat().st_size * path.is_file()
     return total
 
 
 def ledger_bytes(directory: Path) -> int:
-    """With the run file and the log. Whatever its owner keeps in the folder must cost the peer no history."""
-    return sum(file_bytes(directory, pattern) for pattern in _OWN_FILES)
+    """With the log and the peer's other files. Whatever its owner keeps there must cost it no history."""
+    paths = directory.glob("*")
+    return _total_bytes(path for path in paths if path.name in _OWN_FILES or path.name.startswith(DATABASE))
 
 
 def earlier_bytes(directory: Path) -> int:
