@@ -1,5 +1,7 @@
 """A ledger of format 7 with its members' keys, on which a test signs entries and commits blocks by hand."""
 
+from msgspec.structs import replace
+
 from swarmgrad.crypto.hashing import derive, digest
 from swarmgrad.lab.simulator.fakes import FakeIdentity, FakeVerifier
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
@@ -65,7 +67,9 @@ class Bench:
             founders=tuple(member_of(identity, "") for identity in self.identities),
             revision=revision,
         )
-        self.first_view = self.view = ledger.genesis(run, digest(run.encode()), self.verifier)
+        # Every draw follows from the run's id, so a new revision of the rules must not change that.
+        run_id = digest(replace(run, revision=1).encode())
+        self.first_view = self.view = ledger.genesis(run, run_id, self.verifier)
         self.commits, self.events = [], []
 
     def identity(self, *name):

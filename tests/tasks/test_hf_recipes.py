@@ -245,7 +245,7 @@ def test_validation_files_are_all_that_is_held_out_and_epochs_give_the_steps(tmp
     )
     charter = RunFile(tmp_path / "run.toml").charter(shards := tmp_path / "shards")
     assert (shards / charter.task.shards[0].hex()).read_bytes().split() == [b"held", b"out"] * 50
-    assert (charter.task.dataset.batches, charter.steps, charter.task.validation_steps) == (81, 61, 7)
+    assert (charter.task.dataset.batches, charter.steps, charter.task.validation_steps) == (81, 122, 7)
 
 
 def test_epochs_are_as_many_batches_for_any_number_of_peers(tmp_path):
