@@ -20,7 +20,7 @@ from swarmgrad.protocol.types.run import Origin, Workload
 from tests.cli.test_amend import SCRIPT
 
 RECORDS = '[task]\nname = "records:make"\ndata = "records"\nlocal_steps = 1\n'
-FITTED = '[task]\nname = "fitted_line:make"\ndata = "rows.txt"\n'
+FITTED = '[task]\nname = "fitted_line:make"\ndata = "rows.txt"\nwithout_loop = true\n'
 TWO = "[expect]\npeers = 2\n"
 
 
@@ -87,7 +87,8 @@ def test_the_size_of_a_step_changes_only_if_the_file_names_it(desk):
 def test_a_script_keeps_its_steps_however_many_train_unless_the_file_shares_them(desk):
     desk.write_script(80)
     for peers, rules, steps in (2, "", 90), (100, "", 90), (4, "step_batches = 4", 23):
-        run = desk.found(f"{FITTED}[expect]\npeers = {peers}\n[rules]\n{rules}", str(peers))
+        divided = "batch_is_divided = true\n" * bool(rules)
+        run = desk.found(f"{FITTED}{divided}[expect]\npeers = {peers}\n[rules]\n{rules}", str(peers))
         assert (run.rules.workload.total_batches, run.steps, run.optimizer.decay_steps) == (90, steps, steps)
 
 
