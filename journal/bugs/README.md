@@ -6,6 +6,7 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
+- [Calls that a table wrote as JSON can keep null arguments](formats-read-differently.md)
 - [Momentum moves a weight in the steps that give it no gradient](momentum-moves-idle-weights.md)
 - [A run's packing changed a script's model (BA3, SC6, SC7)](packing-changes-the-model.md)
 - [A slowdown of the whole swarm benched honest members](slow-swarm-benches-the-honest.md)

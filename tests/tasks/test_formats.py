@@ -182,3 +182,12 @@ def test_a_packed_file_with_an_unpacked_copy_is_read_exactly_once(tmp_path, data
     (tmp_path / "a.txt").write_text("a")
     source = find_files([tmp_path / name for name in data], text=True)
     assert sorted(passage.content for passage in read_passages(source, None)) == ["a", "b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/formats-read-differently.md")
+def test_calls_alone_lose_the_nulls_that_a_table_gave_them(tmp_path):
+    calls = calling("tide", pier=1), calling("sun", at=3)
+    records = [{"prompt": [ASK], "completion": [call]} for call in calls]
+    lines(tmp_path / "a.jsonl", records)
+    WRITERS["from a table.jsonl"](tmp_path / "b.jsonl", records)
+    assert read(tmp_path / "b.jsonl") == read(tmp_path / "a.jsonl")
