@@ -53,8 +53,9 @@ WRITTEN_WHOLE = {
     "node/bookmark": "renew _write",
     "node/breaks": "_count",
     "node/home": "mark_running report_trouble save_key save_run save_settings",
-    "node/marks": "check_room _prove forfeit retire _write_inner _write_outers _write_outer _sweep",
     "node/inspect/inventory": "take",
+    "node/marks": "check_room _prove forfeit retire _write_inner _note_inode _write_outers _write_outer "
+    "_sweep",
     "node/net/answered": "__init__",
     "node/net/backoff": "save",
     "node/setup/invitations": "draw_code",

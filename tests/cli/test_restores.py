@@ -1,5 +1,6 @@
 """Backups, lost files and reboots of a run's only voter, with the real commands."""
 
+import re
 import shutil
 
 import pytest
@@ -152,6 +153,41 @@ def test_retired_originals_do_not_vouch_for_each_other_and_their_copies_go_on(co
     assert all(map(refuses, [collective.join("organizer"), collective.join("member")]))
     for copy in [collective.join("organizer moved"), collective.join("member moved")]:
         copy.advances()
+
+
+def test_a_pair_that_is_restored_from_backups_at_a_reboot_waits_for_an_owners_word(collective):
+    collective.found(min_peers=2)
+    (invitation,) = collective.invite()
+    peers = collective.join("organizer"), collective.join("member", invitation).takes_part()
+    peers[1].advances()
+    kill(*peers)
+    for peer in peers:
+        shutil.copytree(peer.home, f"{peer.home} restored")
+        reboot(peer.home)
+    first, second = collective.join("organizer restored"), collective.join("member restored")
+    assert waits(first) and waits(second)
+    kill(first)
+    collective.join("organizer restored", "--moved").advances()
+
+
+def test_a_members_backup_from_the_founders_time_alone_needs_a_coded_line(collective):
+    collective.found(min_peers=1)
+    invitation, *_ = collective.invite(12)
+    organizer, member = collective.join("organizer"), collective.join("member", invitation)
+    organizer.until(lambda: organizer.events("joined"))
+    member.advances()
+    kill(member)
+    reboot(member.home)
+    (member := collective.join("member")).advances()
+    kill(member)
+    shutil.copytree(member.home, collective.folder / "backup")
+    backup = collective.join("backup")
+    assert backup.wait() == 2
+    words = "invite", "--home", organizer.home, "--renew", "--code"
+    line = collective.succeed(*words, re.search(r"--code (\w+)", backup.output)[1]).strip()
+    for _ in range(2):
+        (backup := collective.join("backup", line)).advances()
+        kill(backup)
 
 
 def test_a_successor_that_was_left_is_retired_with_its_folder(collective, cli):

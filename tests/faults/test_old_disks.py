@@ -359,3 +359,74 @@ def test_a_line_that_names_an_earlier_block_restores_no_lost_disk():
     swarm.wait(1)
     swarm.restart([lost], wipe=True)
     assert waits_for_its_owner(swarm, lost)
+
+
+def restored(peers, count, **options):
+    """All have trained on since the backups of the first `count`, whose machines are off."""
+    swarm = WatchedSwarm(peers, **options)
+    swarm.advance(3, swarm.hosts)
+    backups = [host.store.copy() for host in swarm.hosts[:count]]
+    swarm.advance(5, swarm.hosts)
+    swarm.checker.count_saved()
+    for host, backup in zip(swarm.hosts, backups, strict=False):
+        swarm.crash(host, power=True)
+        host.store = backup
+    return swarm, swarm.hosts[:count]
+
+
+@pytest.mark.parametrize("outage", [15, 300, 1200])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_restored_quorum_hears_a_voter_that_is_awake_and_cannot_be_dialled(seed, outage):
+    swarm, old = restored(4, 3, hidden=[3], seed=seed)
+    swarm.hosts[3].profile.backs_off = True
+    swarm.wait(outage)
+    reboot(swarm, old, age=outage)
+    swarm.wait(40)
+    assert {host.store.height() for host in old} == {swarm.hosts[3].store.height()}
+
+
+@pytest.mark.parametrize(("peers", "count"), [(2, 2), (3, 3), (4, 3), (7, 5), (20, 14)])
+def test_copies_do_not_resume_on_each_others_word(peers, count):
+    swarm, old = restored(peers, count)
+    for host in swarm.hosts[count:]:
+        swarm.crash(host)
+    reboot(swarm, old, copied=True)
+    assert all(waits_for_its_owner(swarm, host) for host in (old[0], old[-1]))
+    assert len(swarm.noted("resumed")) == peers
+
+
+@pytest.mark.parametrize(("peers", "down", "copies"), [(2, 0, 1), (4, 1, 1), (7, 2, 1), (20, 6, 2)])
+def test_a_few_copies_resume_unaided_after_a_general_reboot(peers, down, copies):
+    swarm = WatchedSwarm(peers)
+    swarm.advance(3, swarm.hosts)
+    for host in swarm.hosts:
+        swarm.crash(host, power=True)
+    live = swarm.hosts[down:]
+    reboot(swarm, live[:copies], copied=True)
+    reboot(swarm, live[copies:])
+    swarm.advance(4, live)
+
+
+def test_a_pair_of_copies_goes_on_by_the_word_of_one_owner():
+    swarm = WatchedSwarm(2)
+    swarm.advance(3, swarm.hosts)
+    reboot(swarm, swarm.hosts, copied=True)
+    reboot(swarm, swarm.hosts[:1], copied=True, owners_word=True)
+    swarm.advance(4, swarm.hosts)
+
+
+def test_a_rebooted_voter_waits_for_no_absent_one_while_the_others_run():
+    swarm = WatchedSwarm(7)
+    swarm.advance(3, swarm.hosts)
+    swarm.crash(swarm.hosts[0])
+    reboot(swarm, swarm.hosts[1:2], age=3600)
+    assert swarm.run_until(lambda: swarm.hosts[1].peer.follower.recovery.done, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="it looks just like a power cut")
+def test_a_quorum_of_disk_images_does_not_resume_while_the_last_voter_sleeps():
+    """With their latest disks the three must go on, and they get the same input."""
+    swarm, old = restored(4, 3)
+    swarm.crash(swarm.hosts[3])
+    reboot(swarm, old)
+    swarm.wait(60)

@@ -323,3 +323,15 @@ def test_the_example_service_keeps_its_marks_between_starts_and_shares_them_with
     unit = dict(line.split("=", 1) for line in lines if "=" in line and not line.startswith("#"))
     assert not unit.keys() & {"DynamicUser", "RemoveIPC", "TemporaryFileSystem"}
     assert any(f"sudo -u {unit['User']} " in line and "--moved" in line for line in lines)
+
+
+def test_a_restored_folder_is_told_from_one_that_was_rebooted_renamed_or_retired(home, tmp_path):
+    vote(home, 1)
+    restored = Home(shutil.copytree(home.path, tmp_path / "restored"))
+    renamed = Home(home.path.rename(tmp_path / "renamed"))
+    (renamed.path / INNER).chmod(0o600)
+    assert marks_of(restored).is_copy and not marks_of(renamed).is_copy
+    marks_of(restored).resumed(0)
+    marks_of(renamed).retire(renamed.path)
+    moved = Home(shutil.copytree(renamed.path, tmp_path / "moved"))
+    assert not marks_of(restored).is_copy and not marks_of(moved).is_copy

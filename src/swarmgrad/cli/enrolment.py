@@ -17,6 +17,7 @@ from swarmgrad.node.breaks import parse_hours
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import stored_run, stored_view
 from swarmgrad.node.inspect.repairing import repair
+from swarmgrad.node.marks import Marks
 from swarmgrad.node.migration.procedure import open_source
 from swarmgrad.node.net import addresses
 from swarmgrad.node.settings import Settings
@@ -140,7 +141,8 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
     following = not new and data != home.run_blob().data
     # Only the ledger can tell whether such a key needs a pass.
     guided = not new and (following or settings.watching or _has_bearings(home, repairing=arguments.repair))
-    lost = home.key_file.exists() and not guided
+    is_early = guided and not (following or settings.watching or awaiting) and _is_early_backup(home, run)
+    lost = home.key_file.exists() and (is_early or not guided)
     may_enter = settings.invitation or lost or resuming
     if invite and not _is_founder(home, run) and (invite.secret or not may_enter):
         check_admission(invite, run)
@@ -183,7 +185,9 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
         draw_code(home)  # Each code is good for one line.
     elif following or not awaiting:
         home.code_file.unlink(missing_ok=True)
-    if lost:
+    if is_early:
+        Marks(home, home.run_blob().digest).forfeit()
+    elif lost:
         # This key may have voted from a disk that is gone. Left without a ledger, the peer allows for that.
         mark_joined(home)
         home.save_run(data)
@@ -202,6 +206,16 @@ def _awaits_coded_block(home: Home, settings: Settings) -> bool:
 def _has_bearings(home: Home, *, repairing: bool) -> bool:
     is_marked = bool(Bookmark(home, home.run_blob().digest).made_at)
     return is_marked or not is_lost(home.path / DATABASE, despite_errors=repairing)
+
+
+def _is_early_backup(home: Home, run: Run) -> bool:
+    """Whether it is an old copy whose ledger ends where another member could sign any sequel alone."""
+    if not (run.rules.hostile_percent and home.key_file.exists()):
+        return False
+    marks = Marks(home, home.run_blob().digest)
+    view = stored_view(home) if marks.is_copy or marks.is_behind else None
+    voters = [view.state.roll.members[voter].key for voter in view.voters] if view else []
+    return len(voters) == 1 and voters != [home.identity().key]
 
 
 def _is_founder(home: Home, run: Run) -> bool:

@@ -43,6 +43,8 @@ INNER = f"{DATABASE}.mark"
 RETIRED = f"{DATABASE}.retired"
 """It names the original, so that a copy can tell that it is one. Whoever retires a folder may not see its
 peer's outer mark, as with sudo."""
+INODE = f"{DATABASE}.inode"
+"""That of the inner mark. A backup keeps this number, and gives the mark another."""
 _POSITION = struct.Struct("<4q")
 """The inner mark is smaller than a sector and of one size, so it is rewritten in place and needs no room."""
 ORPHAN_SECONDS = 3600
@@ -194,13 +196,16 @@ class Marks:
         proven = outer and outer.folder == self._folder and outer.unproven_through < height
         for path in self.outers:
             _sweep(path.parent)
-        return dataclasses.replace(memory, unproven=not proven or (self._home.path / RETIRED).exists())
+        unproven = not proven or (self._home.path / RETIRED).exists()
+        return dataclasses.replace(memory, unproven=unproven, copied=unproven and self.is_copy)
 
     def resumed(self, unproven_through: int) -> None:
         """Call before the first vote, with the last height at which another copy may have voted."""
         self._unproven_through = unproven_through
         with suppress(DiskError):  # The first vote tries again, and does not leave until that succeeds.
             self._prove()
+        with suppress(DiskError, OSError):
+            _note_inode(self._home.path)
 
     def voted(self, record: WalRecord) -> None:
         """Call once `record` is durable, and before its vote leaves."""
@@ -235,6 +240,14 @@ class Marks:
         """Whether the outer mark shows a later vote than the inner."""
         inner, outer = self.last_vote(), self._outer
         return inner is not None and outer is not None and inner < outer.vote
+
+    @property
+    def is_copy(self) -> bool:
+        """Whether the folder was restored or copied without `retire`. A disk's image does not show that."""
+        folder = self._home.path
+        with suppress(OSError):
+            return (folder / INODE).read_bytes() != _inode(folder) and not (folder / RETIRED).exists()
+        return False
 
     @property
     def is_outdated(self) -> bool:
@@ -291,10 +304,19 @@ class Marks:
             sync(file.fileno())
         if new:
             sync_directory(folder)
+            _note_inode(folder)
 
     def _write_outer(self) -> None:
         mark = _Outer(self._vote, self._folder, bytes(self._home.path.absolute()), self._unproven_through)
         _write_outers(self.outers, mark)
+
+
+def _inode(folder: Path) -> bytes:
+    return b"%d" % (folder / INNER).stat().st_ino
+
+
+def _note_inode(folder: Path) -> None:
+    write_durably(folder / INODE, _inode(folder))
 
 
 def _name(run_id: bytes, key: bytes) -> bytes:

@@ -73,15 +73,7 @@ class Follower:
         self.poll = StatusPoll(ctx, network.router, self.status)
         self.greet: Callable[[list[PeerId]], None] = partial(self.sync.say, "hello")
         self.ask: Callable[[list[PeerId]], None] = partial(self.sync.say, "ask")
-        self.recovery = Recovery(
-            ctx,
-            self.poll,
-            self.greet,
-            reconsider,
-            unproven=memory.unproven,
-            owners_word=memory.owners_word,
-            last_vote=memory.record.height if memory.record else 0,
-        )
+        self.recovery = Recovery(ctx, self.poll, self.greet, reconsider, memory)
         self._rivals = Rivals(ctx, network.router.relayed, lambda: self.recovery.done)
         self.freshness = freshness = Freshness(ctx, memory.age, memory.elapsed)
         self._snapshots: Snapshots = Snapshots(ctx, fetcher, self._jump, freshness, memory.spare_steps)

@@ -20,6 +20,8 @@ class Memory:
     gaps: Gaps = field(default_factory=Gaps)
     unproven: bool = False
     """Nothing outside the disk shows that it is not an old copy."""
+    copied: bool = False
+    """It is unproven, and its files are not those that I wrote, as after a restore from a backup."""
     owners_word: bool = False
     """My owner says that no other copy has run, and that nobody has a later block."""
     pruned: bool = False
