@@ -18,7 +18,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import parse_qs
 
-from swarmgrad.signup import UserError, invitation
+from swarmgrad.signup import UserError, has_lapsed, invitation
 
 PAGE = """<!doctype html><html lang="en"><meta charset="utf-8"><title>Join the swarm</title>
 <meta name="viewport" content="width=device-width">
@@ -30,14 +30,21 @@ MAX_FORM_BYTES = 1024
 
 
 def invitation_for(code, options):
-    """The same one each time, so that a code admits one peer however often it is used."""
+    """The same one each time, so that a code admits one peer however often it is used.
+
+    With --home, a line that nobody has used is replaced once its key no longer works.
+    """
     given = options.codes.with_suffix(".sqlite")
     given.touch(mode=0o600)
     with closing(sqlite3.connect(given)) as database, database:
         database.execute("create table if not exists given (code text primary key, line text)")
         line = invitation(options.key.read_text("utf-8-sig"), options.home)
         database.execute("insert or ignore into given values (?, ?)", (code, line))
-        return database.execute("select line from given where code = ?", (code,)).fetchone()[0]
+        (stored,) = database.execute("select line from given where code = ?", (code,)).fetchone()
+        if not (options.home and has_lapsed(stored, options.home)):
+            return stored
+        database.execute("update given set line = ? where code = ?", (line, code))
+        return line
 
 
 class Page(BaseHTTPRequestHandler):

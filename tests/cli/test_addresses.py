@@ -74,7 +74,8 @@ def test_a_peer_dials_only_its_runs_network_and_wider_ones(dialled, network):
         ("127.0.0.1", ["127.0.0.1"], "machine"),
         ("localhost", ["::1", "127.0.0.1"], "machine"),
         ("node0", ["10.0.0.5"], "private"),
-        ("me.example", ["127.0.1.1"], "private"),
+        ("me.example", ["127.0.1.1"], "internet"),
+        ("me.lan", ["127.0.1.1"], "private"),
         ("me.example", ["10.0.0.5", "8.8.8.8"], "internet"),
     ],
 )

@@ -2,15 +2,18 @@
 
 import json
 import re
+import runpy
+import signal
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 from urllib.error import HTTPError
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
-from swarmgrad.signup import UserError, invitation
+from swarmgrad.signup import UserError, has_lapsed, invitation
 
 PAGE = Path(__file__).parents[2] / "examples/signup.py"
 
@@ -136,3 +139,47 @@ def test_no_invitation_is_printed_whose_place_a_key_could_take_unseen(collective
     cli(*words)
     collective.join("organizer").takes_part()
     cli(*words, "--count", 2)
+
+
+def test_nor_while_the_organizers_running_peer_has_not_told_the_ledger(collective, cli, monkeypatch):
+    collective.found(max_invitations=1)
+    words = "invite", "--home", collective.folder / "organizer"
+    cli(*words, "--delegate")
+    organizer = collective.join("organizer").takes_part()
+    organizer.process.send_signal(signal.SIGSTOP)
+    with monkeypatch.context() as impatient:
+        impatient.setattr("swarmgrad.cli.invite.BLOCK_SECONDS", 0)
+        assert "none was issued" in cli(*words, fails=True)
+    organizer.process.send_signal(signal.SIGCONT)
+    organizer.advances(50)
+    collective.join("member", cli(*words)).takes_part()
+
+
+@pytest.mark.parametrize("end", ["revoked", "all withdrawn", "successor"])
+def test_the_page_replaces_only_a_line_that_has_lapsed_unused(collective, cli, end):
+    collective.found()
+    home, key, codes = (collective.folder / name for name in ("organizer", "signup.key", "codes.txt"))
+    words, options = ("invite", "--home", home), SimpleNamespace(key=key, codes=codes, home=home)
+    line_for = runpy.run_path(str(PAGE))["invitation_for"]
+    key.write_text(cli(*words, "--delegate", "--per-day", 2))
+    organizer = collective.join("organizer").takes_part()
+    used, unused = line_for("red", options), line_for("green", options)
+    member = collective.join("red", used).takes_part()
+    assert line_for("green", options) == unused
+    if end == "successor":
+        member.leave()
+        organizer.leave()
+        cli("init", collective.folder / "run.toml", "--from", home)
+    else:
+        cli(*words, *(("--revoke", key.read_text()) if end == "revoked" else ("--withdraw-unused",)))
+        organizer.until(lambda: has_lapsed(unused, home))
+    key.write_text(cli(*words, "--delegate"))
+    assert line_for("red", options) == used
+    assert unused != line_for("green", options) == line_for("green", options)
+
+
+def test_an_open_run_prints_no_line_for_watchers_that_would_admit_members(collective, cli):
+    collective.found(admission="open")
+    assert "anybody may join" in cli(
+        "invite", "--home", collective.folder / "organizer", "--watch", fails=True
+    )

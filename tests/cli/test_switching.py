@@ -52,6 +52,20 @@ def test_a_switch_brings_no_withdrawn_line_or_key_back(collective, cli, home, si
     collective.join("c", kept if singly else invite()).takes_part()
 
 
+@pytest.mark.parametrize("singly", [True, False])
+def test_nor_one_that_was_withdrawn_in_the_successor(collective, cli, home, singly):
+    words, run_id = ("invite", "--home", home.path), home.run_blob().digest
+    line, key, watchers = cli(*words), cli(*words, "--delegate"), collective.command(*words, "--watch")
+    found_successor(cli, home)
+    named = [("--withdraw", line), ("--revoke", key), ("--revoke", watchers.stderr.split()[-1])]
+    for withdrawal in named if singly else [("--withdraw-unused",)]:
+        cli(*words, *withdrawal)
+    assert "work again" in cli("switch", run_id.hex(), "--home", home.path)
+    collective.join("organizer").advances()
+    guests = collective.join("a", line), collective.join("b", invitation(key))
+    assert all(map(is_refused, [*guests, collective.start("watch", "w", watchers.stdout.strip())]))
+
+
 def test_a_switch_does_not_make_an_old_roll_look_new(collective, cli, home):
     assert collective.join("organizer", "--steps", 5).wait() == 0
     run_id, long_ago = home.run_blob().digest, time.time() - 90 * 86_400

@@ -4,7 +4,7 @@ import shutil
 from contextlib import closing
 
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.offline import Reader, stored_view
 from swarmgrad.node.setup import register
 
 
@@ -80,3 +80,16 @@ def test_a_run_that_waits_for_its_first_peers_takes_a_withdrawal_and_then_new_in
     assert refused.wait() == 2 and "has been withdrawn" in refused.output and not organizer.step
     for peer in [collective.join(*each) for each in zip("ab", collective.invite(2), strict=True)]:
         peer.takes_part()
+
+
+def test_a_dead_invitation_is_not_renewed_and_a_members_own_is(collective, cli):
+    collective.found()
+    words = "invite", "--home", collective.folder / "organizer"
+    used, spare = collective.invite(2)
+    organizer = collective.join("organizer")
+    collective.join("member", used).takes_part()
+    cli(*words, "--renew", spare)
+    cli(*words, "--withdraw-unused")
+    organizer.until(lambda: stored_view(Home(organizer.home)).state.admission.void_below)
+    assert "has been withdrawn" in cli(*words, "--renew", spare, fails=True)
+    cli(*words, "--renew", used)

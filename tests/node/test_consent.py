@@ -257,3 +257,14 @@ def test_a_refusal_outlasts_a_stay_in_a_successor(tmp_path):
     for view in WatchedSwarm(3, seed=1).checker.view, swarm.checker.view:
         Counsel(home, Settings(), view.state.roll.members[1].key).news(view)
     assert "you have refused it" in reason_to_sit_out(home, Settings(), b"", swarm.checker.view)
+
+
+def test_a_newcomer_that_waits_for_admission_is_asked_about_data_that_comes_meanwhile(tmp_path):
+    old, home = WatchedSwarm(4).checker.view, Home(tmp_path)
+    key, settings = bytes(32), Settings(archive=True)
+    Counsel(home, settings, key).news(old, is_abreast=True)
+    state, data = old.state.draft(), Data(0, (), replace(DATASET, batches=999), 2_048_000, 0, 0, 1.0)
+    state.amendments.editions, state.amendments.enacted = (Edition(1, 5, encode(Change(data=data))),), 1
+    state.roll.members[1] = replace(state.roll.members[1], key=key)
+    run = changed(founded(dataset=DATASET, data_bytes=2_048_000), data=data)
+    assert Counsel(home, settings, key).news(View(run, old.domain, old.verifier, state, old.tip)).shuns == {1}

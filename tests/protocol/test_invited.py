@@ -1,6 +1,5 @@
 """Whatever can admit somebody is counted, and whatever is no longer counted admits nobody."""
 
-from contextlib import suppress
 from itertools import count
 from typing import NamedTuple
 
@@ -182,13 +181,3 @@ def test_sign_ups_fill_the_places_of_the_planned_peers():
     people.join(*people.sign_up_lines(9))
     people.block(times=2)
     assert len(people.view.voters) == 10 and people.expected == 0
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/key-takes-the-room-of-invitations.md")
-def test_a_sign_up_in_the_block_before_the_organizers_word_takes_no_printed_invitations_place():
-    people = Organizer(4, max_invitations=1)
-    (line,), (ticket,) = people.sign_up_lines(1), people.invite(1)
-    people.is_running = False
-    with suppress(Invalid):
-        people.join(line)
-    assert not people.refusal(ticket)

@@ -171,13 +171,13 @@ def _continue(old: Home, home: Home, settings: Settings, arguments: Namespace) -
 def _with_address(settings: Settings, arguments: Namespace) -> Settings:
     if arguments.address or arguments.listen:
         address, listen = addresses.endpoints(arguments.address, arguments.listen)
-        settings = replace(settings, address=address, listen=listen)
+        settings = replace(settings, address=address, listen=listen, network=None)
     if not settings.address:
         raise UserError(
             "add --address HOST:PORT with where volunteers can reach this machine, "
             "or --address 127.0.0.1:7433 to try it on this machine alone"
         )
-    return replace(settings, network=addresses.locate(settings.address))
+    return replace(settings, network=settings.network or addresses.locate(settings.address))
 
 
 def _charter(

@@ -2,9 +2,10 @@
 
 import re
 import sys
+import time
 from argparse import ArgumentParser, Namespace
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from itertools import islice
 
 from msgspec.structs import replace
@@ -12,16 +13,17 @@ from msgspec.structs import replace
 from swarmgrad.arguments import between
 from swarmgrad.cli.options import add_home
 from swarmgrad.crypto.hashing import digest
-from swarmgrad.crypto.keys import Identity
+from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import UserError
 from swarmgrad.node.compute.history import commits
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect.offline import Reader
+from swarmgrad.node.inspect.offline import Reader, stored_view
 from swarmgrad.node.overview.watcher import find_process
 from swarmgrad.node.setup import invitations, register, workload
 from swarmgrad.node.setup.invitations import Invite, Secret, SignUpKey, new_secret, read_invite
-from swarmgrad.node.succession.lineage import continues
-from swarmgrad.protocol.rules import roll, seats
+from swarmgrad.node.succession.lineage import continues, held_runs
+from swarmgrad.node.succession.swap import is_current
+from swarmgrad.protocol.rules import ledger, roll, seats
 from swarmgrad.protocol.rules.state import Census
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.signup import blank_invite
@@ -29,6 +31,8 @@ from swarmgrad.terminal import say
 
 PER_DAY = 20
 ID_DIGITS = 12
+BLOCK_SECONDS, LOOK_SECONDS = 30.0, 0.2
+"""How long `invite` waits for a block that counts its invitations, and how often it looks."""
 _ID = f"[0-9a-f]{{{ID_DIGITS},64}}"
 
 
@@ -88,6 +92,9 @@ def run(arguments: Namespace) -> None:
     elif arguments.renew:
         old = _read(home, view, arguments.renew)
         secrets = [old.secret]
+        is_unused = old.secret and not invitations.is_used(view, old.secret)
+        if old.secret and is_unused and (reason := invitations.refusal(view, old.secret)):
+            raise UserError(f"{reason}, and renewing it would not help: ask the organizer for a new one")
         if not _holds_its_block(home, old):
             if code:
                 raise UserError("this folder lacks that invitation's block: let your peer catch up first")
@@ -96,6 +103,11 @@ def run(arguments: Namespace) -> None:
         # A pass would work only once, and an open run's line is made to be posted.
         if arguments.delegate:
             raise UserError("an open run needs no sign-up key: post the line that `swarmgrad invite` prints")
+        if arguments.watch:
+            raise UserError(
+                "an open run has no line that is only for watching, since anybody may join it: "
+                "the line that `swarmgrad invite` prints also works with `swarmgrad watch`"
+            )
     elif home.identity().key != view.run.inviter:
         raise UserError("only the run's organizer can invite: ask them, or --renew an invitation of theirs")
     elif arguments.delegate:
@@ -154,9 +166,17 @@ def _holds_its_block(home: Home, invite: Invite) -> bool:
 
 def _issue(home: Home, view: View, count: int) -> list[Secret]:
     state, rules = view.state, view.run.rules
-    if len(state.roll.members) > 1 and not find_process(home):
-        register.check_unclaimed(view, register.read_register(home), count)
+    is_running = bool(find_process(home))
+    others_go_on = is_running or len(state.roll.members) > 1
+    is_contested = others_go_on and register.is_contested(view, register.read_register(home), count)
+    if is_contested and not is_running:
+        raise UserError(
+            "while your peer is stopped, a sign-up key can take the places of these invitations: "
+            "start it with `swarmgrad join`, and retry"
+        )
     secrets, record = register.issue(home, view, count), register.read_register(home)
+    if is_contested:
+        _await_places(home, secrets)
     members = len(roll.members(state))
     planned = max(members + len(register.unused(view, record)), roll.planned_size(rules, state))
     if (needed := seats.floor(rules, Census(planned, frozenset()))) > members + 1:
@@ -174,22 +194,68 @@ def _issue(home: Home, view: View, count: int) -> list[Secret]:
     return secrets
 
 
-def _withdraw(home: Home, words: Sequence[str] | None) -> None:
+def _view(home: Home) -> View:
     with closing(Reader(home)) as reader:
-        view = reader.view()
-    if home.identity().key != view.run.inviter:
+        return reader.view()
+
+
+def _await_places(home: Home, secrets: Sequence[Secret]) -> None:
+    """Until a block keeps room for these invitations. If none does, they are taken back unprinted."""
+    deadline, number = time.monotonic() + BLOCK_SECONDS, secrets[0].issued
+    while (view := _view(home)).state.admission.issued < number and time.monotonic() < deadline:
+        time.sleep(LOOK_SECONDS)
+    known = view.state.admission
+    if known.issued < number or known.unused > roll.room(view.rules, view.state):
+        with register.editing(home) as record:
+            for secret in secrets:
+                register.withdraw(view, record, Identity(secret.seed).key, number)
+        raise UserError(
+            "no block has kept the places of these invitations from a sign-up key, so none was issued: "
+            "retry while the run makes blocks"
+        )
+
+
+def _withdraw(home: Home, words: Sequence[str] | None) -> None:
+    """In the runs that the folder keeps too, since `switch` brings their invitations back."""
+    folders, me = [home, *filter(is_current, held_runs(home))], home.identity().key
+    own = [folder for folder in folders if folder.run().inviter == me]
+    if not own:
         raise UserError("only the run's organizer can withdraw an invitation")
-    with register.editing(home) as record:
-        if words:
-            register.withdraw(view, record, *_named(home, view, record, words))
-            what = "1"
-        else:
-            standing = ", every sign-up key and watchers' line" * bool(record.standing - record.revoked)
-            what = (
-                f"{len(register.unused(view, record))}{standing}, and any that this folder has no record of"
-            )
+    when = "That holds from the next block in which your peer takes part."
+    if words:
+        folder = next((each for each in own if _is_named_in(each, words)), own[0])
+        with register.editing(folder) as record:
+            view = _view(folder)
+            register.withdraw(view, record, *_named(folder, view, record, words))
+        where = "" if folder == home else f" from run {view.domain.run_id.hex()[:ID_DIGITS]}"
+        return say(f"Withdrew 1{where}. {when}")
+    count, has_keys = 0, False
+    for folder in own:
+        view = _view(home) if folder == home else _kept_view(folder)
+        with register.editing(folder) as record:
+            count += len(register.unused(view, record)) if folder == home else 0
+            has_keys |= bool(record.standing - record.revoked)
             register.withdraw_all(view, record)
-    say(f"Withdrew {what}. That holds from the next block in which your peer takes part.")
+    standing = ", every sign-up key and watchers' line" if has_keys else ""
+    return say(f"Withdrew {count}{standing}, and any that this folder has no record of. {when}")
+
+
+def _kept_view(folder: Home) -> View:
+    """The clock gives the number that voids all invitations, so a lost ledger does not stand in the way."""
+    return stored_view(folder) or ledger.genesis(folder.run(), folder.run_blob().digest, Verifier())
+
+
+def _is_named_in(folder: Home, words: Sequence[str]) -> bool:
+    """Whether the words name a line or a key of this folder's run."""
+    text = " ".join(words).lower()
+    if re.fullmatch(_ID, text):
+        keys = register.read_register(folder).standing.union(_kept_view(folder).state.admission.sign_ups)
+        return any(key.hex().startswith(text) for key in keys)
+    with suppress(UserError):
+        is_key = invitations.SIGN_UP_PREFIX in text
+        invite = invitations.read_sign_up_key(text).blank if is_key else read_invite(text)
+        return invite.run_id == folder.run_blob().digest
+    return False
 
 
 def _named(
@@ -214,6 +280,6 @@ def _named(
         return made.delegation.key, None
     if (secret := _read(home, view, words).secret) is None:
         raise UserError("an open run's string holds no pass, so there is nothing to withdraw")
-    if (key := Identity(secret.seed).key) in view.state.admission.used and not secret.watching:
+    if invitations.is_used(view, secret):
         raise UserError("that invitation has been used, and the organizer cannot remove a member")
-    return key, None if secret.watching or secret.delegation else secret.issued
+    return Identity(secret.seed).key, None if secret.watching or secret.delegation else secret.issued

@@ -5,6 +5,7 @@ from argparse import ArgumentParser, Namespace
 from swarmgrad.cli.options import add_home
 from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
+from swarmgrad.node.setup import register
 from swarmgrad.node.succession.lineage import earlier, held_runs
 from swarmgrad.node.succession.swap import exclusive, is_current, take_up
 from swarmgrad.protocol.types.run import format_of, origin_of
@@ -32,6 +33,8 @@ def run(arguments: Namespace) -> None:
         if named[0] != home:
             take_up(home, named[0])
     say(f"{home.path} is now in run {_id(home)[:12]}.")
+    if register.version(home):
+        say("Its invitations, sign-up keys and watchers' lines work again, unless you have taken them back.")
     if not is_current(home):
         say(
             "That run has an older format. Go on with the release that wrote it, or with `swarmgrad migrate`."

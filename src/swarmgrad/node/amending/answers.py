@@ -29,7 +29,7 @@ class Answers(Struct, frozen=True):
     lifts: int = 0
     """The block that began a pause which should end."""
     joined_after: int | None = None
-    """The run had this one's data when the owner joined it. None until the peer has seen itself admitted."""
+    """The run had this one's data when the owner joined it. None until the peer has first caught up."""
     rates_after: int | None = None
     """The same for the rates. It is later in a folder from a release that agreed to any rate."""
     others: tuple["Answers", ...] = ()

@@ -32,12 +32,14 @@ class Counsel:
             record.pending or record.paused_at or self._shuns or organizes or self._agreed_after is None
         )
 
-    def _answers(self, view: View) -> Answers:
-        """To join is to agree to the data and the rates that the run has then."""
+    def _answers(self, view: View, *, is_abreast: bool) -> Answers:
+        """To join is to agree to the data and the rates that the run has then, and not at the admission."""
         answers = read_answers(self._home, view.domain.run_id)
         if answers.rates_after is not None:
             self._agreed_after = answers.rates_after
-        elif any(member.key == self._key for member in view.state.roll.members):
+        elif (is_abreast and not self._settings.watching) or any(
+            member.key == self._key for member in view.state.roll.members
+        ):
             if self._agreed_after is None:
                 self._agreed_after = view.state.amendments.enacted
             joined_after = self._agreed_after if answers.joined_after is None else answers.joined_after
@@ -46,10 +48,10 @@ class Counsel:
                 save_answers(self._home, answers)
         return answers
 
-    def news(self, view: View) -> Wishes | None:
+    def news(self, view: View, *, is_abreast: bool = False) -> Wishes | None:
         home, settings, record = self._home, self._settings, view.state.amendments
         organizes = self._key == view.run.inviter
-        answers = self._answers(view)
+        answers = self._answers(view, is_abreast=is_abreast)
         motion = offered(home, basis_of(view)) if organizes else None
         if self._known == (known := (answers, motion, record.changed_at, record.pending is None)):
             return None

@@ -21,6 +21,8 @@ _WIDENING: tuple[Network, ...] = ("machine", "private", "internet")
 _METADATA = frozenset(map(ip_address, ("100.100.100.200", "168.63.129.16", "192.0.0.192", "fd00:ec2::254")))
 """Cloud providers' services for a machine's own secrets, apart from the link-local ones."""
 _THIS_HOST, _NAT64 = ip_network("0.0.0.0/8"), ip_network("64:ff9b::/96")
+_LOCAL_DOMAINS = ".local", ".localdomain", ".localhost", ".lan", ".home", ".home.arpa", ".internal", ".corp"
+"""The internet has no names there."""
 EVERY_INTERFACE = "*"
 """As a host to listen on: both IPv4 and IPv6."""
 MAX_IPS_OF_A_NAME = 16
@@ -70,8 +72,10 @@ def locate(address: str) -> Network:
     places = [place for place in _WIDENING if place in found]
     if not places or len(address) > 255:
         raise UserError(f"nobody can dial {address}: give the address at which others reach this machine")
-    # Many systems resolve their own full name to loopback, which says nothing about what others get.
-    return "private" if places[-1] == "machine" and "." in host and not _is_ip(host) else places[-1]
+    if places[-1] == "machine" and "." in host and not _is_ip(host):
+        # Many systems resolve their own full name to loopback, which says nothing about what others get.
+        return "private" if host.lower().rstrip(".").endswith(_LOCAL_DOMAINS) else "internet"
+    return places[-1]
 
 
 def _is_ip(host: str) -> bool:

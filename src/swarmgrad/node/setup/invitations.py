@@ -24,6 +24,7 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.net.addresses import run_network
 from swarmgrad.node.settings import Contact, Network, Pass, Settings
 from swarmgrad.node.storage.files import write_durably
+from swarmgrad.protocol.rules.admission import check_applicant
 from swarmgrad.protocol.rules.snapshots import trust_in
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.rules.view import View
@@ -195,6 +196,20 @@ def check_admission(invite: Invite, run: Run) -> None:
         raise UserError("this run admits peers by invitation only: ask its organizer for one")
 
 
+def is_used(view: View, secret: Secret) -> bool:
+    return not secret.watching and Identity(secret.seed).key in view.state.admission.used
+
+
+def refusal(view: View, secret: Secret) -> str:
+    """What this ledger would tell a newcomer who shows the pass, or nothing if it is good."""
+    try:
+        newcomer = Identity(secrets.token_bytes(32))
+        check_applicant(view.draft(), Pass(*secret).application(view.domain.run_id, newcomer))
+    except Invalid as error:
+        return str(error)
+    return ""
+
+
 def terms(run: Run) -> str:
     """What the run file fixes about who can be a member."""
     rules = run.rules
@@ -206,11 +221,12 @@ def terms(run: Run) -> str:
 
 
 def choose_contacts(view: View, me: bytes, my_address: str) -> tuple[tuple[bytes, str], ...]:
-    """The members that are most likely to answer: those seen lately, and of them the longest-serving."""
-    roll = view.membership
-    ranked = sorted(range(len(roll.members)), key=lambda peer: (peer in roll.away, -roll.seen[peer]))
-    members = [roll.members[peer] for peer in ranked if peer not in roll.banned]
-    others = [(member.key, member.address) for member in members if member.address and member.key != me]
+    """Members who are here come first. They are drawn by lot, since liars could lead any ranking."""
+    roll, peers = view.membership, sorted(view.dialable - view.membership.banned)
+    secrets.SystemRandom().shuffle(peers)
+    peers.sort(key=lambda peer: (peer in roll.away, view.has_left(peer)))
+    members = [roll.members[peer] for peer in peers]
+    others = [(member.key, member.address) for member in members if member.key != me]
     # My own address may be newer than the ledger's, and I am the one contact that the volunteer knows.
     mine = [(me, my_address)] if my_address else []
     return (*mine, *others)[:MAX_CONTACTS]

@@ -121,15 +121,11 @@ def _room(view: View, record: Register) -> int:
     return roll.room(view.rules, view.state) - len(unused(view, record))
 
 
-def check_unclaimed(view: View, record: Register, count: int) -> None:
-    """For invitations of which the ledger will not hear at once, and so keeps no room from sign-up keys."""
+def is_contested(view: View, record: Register, count: int) -> bool:
+    """Whether sign-up keys can take the places of so many more invitations until a block has counted them."""
     used = {key: made.used for key, made in view.state.admission.sign_ups.items()}
     claimed = sum(uses - used.get(key, 0) for key, uses in record.uses.items() if key not in record.revoked)
-    if count <= _room(view, record) < count + claimed:
-        raise UserError(
-            "while your peer is stopped, a sign-up key can take the places of these invitations: "
-            "start it with `swarmgrad join`, and retry"
-        )
+    return count <= _room(view, record) < count + claimed
 
 
 def check_room(view: View, record: Register, count: int) -> int:
