@@ -4,6 +4,9 @@ import json
 import shutil
 import socket
 
+from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import stored_view
+
 
 def test_a_volunteer_with_a_closed_port_is_told_and_takes_part(collective):
     collective.found()
@@ -55,3 +58,24 @@ def test_a_copied_folder_is_refused_beside_its_original_and_draws_a_warning_else
     )
     twins = original, collective.join("copy", PYTHONPATH=str(elsewhere))
     twins[0].until(lambda: any("is using this peer's key" in twin.output for twin in twins))
+
+
+def test_a_paused_run_dials_a_port_that_has_opened_again(collective):
+    collective.found(min_peers=4)
+    organizer, address, lines = collective.join("organizer"), collective.address(), collective.invite(3)
+    relay = collective.join("a", lines[0], "--address", address)
+    hidden = [collective.join(name, line) for name, line in zip("bc", lines[1:], strict=True)]
+    for peer in relay, *hidden:
+        peer.takes_part()
+    relay.until(lambda: all(address in (peer.home / "answered").read_text() for peer in hidden))
+    relay.process.kill()
+    relay.wait()
+    relay = collective.join("a", "--address", address, "--listen", collective.address())
+    relay.until(lambda: all(address not in collective.succeed("status", p.home, "--json") for p in hidden))
+    relay.until(lambda: len(stored_view(Home(relay.home)).voters) == 4)
+    relay.advances()
+    for peer in organizer, relay:
+        peer.process.kill()
+        peer.wait()
+    relay = collective.join("a", "--address", address)
+    relay.until(lambda: len(relay.events("committed")) > 20)

@@ -3,12 +3,13 @@
 import pytest
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.lab.simulator import Profile
+from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import MemoryStore
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import leftovers
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol import stragglers
+from swarmgrad.protocol.types.sync_messages import Commits
 
 
 def narrow(swarm, victim, seconds):
@@ -89,3 +90,27 @@ def test_a_few_voters_slow_down_for_a_newcomer_that_they_outrun(voters):
     narrow(swarm, newcomer := swarm.join(Profile()), [0.3])
     swarm.wait(15)
     assert swarm.contributed(newcomer) or swarm.advance(30) > 2 * usual
+
+
+def test_a_lone_voter_rests_for_as_long_as_its_uplink_needs_for_its_newcomers():
+    founder = Profile(gradient_seconds=0.02, upload_bytes_per_second=2.5e6)
+    swarm = Simulation([founder], steps=10**6, scale=200)
+    assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= 30, 60)
+    newcomers = [swarm.join(Profile()) for _ in range(3)]
+    assert swarm.run_until(lambda: all(host.peer.ctx.me >= 0 for host in newcomers), 120)
+
+
+def test_the_blocks_that_seat_a_newcomer_do_not_wait_behind_its_downloads():
+    """They hold the addresses that it needs if its inviter crashes."""
+    swarm = WatchedSwarm(4)
+    swarm.advance(3)
+    newcomer, server = swarm.join(Profile()), swarm.hosts[0].peer
+    assert swarm.run_until(lambda: swarm.noted("joined"), 30)
+    swarm.partition([newcomer.number], range(4))
+    start, pages = server.ctx.view.height - 1, swarm.sent(Commits)
+    assert swarm.run_until(lambda: server.ctx.view.height > start + 12, 30)
+    server.follower.sync.forget(4)
+    for _ in range(2):
+        server.follower.sync.send_commits(4, start)
+        swarm.wait(0.1)
+    assert [send.urgency for _, send, page in pages if page.start == start] == ["control", "background"]

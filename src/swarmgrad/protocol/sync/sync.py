@@ -176,7 +176,9 @@ class Sync:
         ctx = self._ctx
         if (ban := ctx.view.membership.banned_at.get(peer)) is not None:
             commits = commits[: max(0, ban + 1 - start)]
-        urgent = peer >= 0 and start >= max(ctx.view.height - NEAR_BLOCKS, self._served.get(peer, 0))
+        # A newcomer has a seat at once, and may know no other address until it has read of that.
+        near = MAX_COMMITS if peer >= 0 and not ctx.view.state.roll.voted[peer] else NEAR_BLOCKS
+        urgent = peer >= 0 and start >= max(ctx.view.height - near, self._served.get(peer, 0))
         urgency: Urgency = "control" if urgent else "background"
         if urgent or peer < 0:
             self._served[peer] = start + len(commits)
