@@ -10,7 +10,8 @@ A limit has an argument that no fix is possible.
 - [Momentum moves a weight in the steps that give it no gradient](momentum-moves-idle-weights.md)
 - [A run's packing changed a script's model (BA3, SC6, SC7)](packing-changes-the-model.md)
 - [A slowdown of the whole swarm benched honest members](slow-swarm-benches-the-honest.md)
-- [A sign-up key took the room of invitations that the ledger had not heard of (S16)](key-takes-the-room-of-invitations.md)
+- [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
+- [A newcomer got its seat before it knew any address but its inviter's (RC3)](seated-newcomer-knows-no-address.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
 - [A try waits for its deadline although its crew has left](try-waits-for-a-crew-that-left.md)

@@ -10,6 +10,6 @@
 
 **Cost.** With a key that has the default `--uses`, the organizer's peer must run for `invite`.
 
-**Open.** A key can still take a place before a block has the organizer's word. To close that, `invite` would have to wait for such a block before it prints.
+**While the peer runs,** a key could still take a place before a block had the organizer's word. Now `invite` prints such lines only once a block has kept their places. After 30 s without one, or if the places are gone, it withdraws them and fails. A sole member may invite while it is stopped, since it enters its own word before any application.
 
-**Test.** `test_no_invitation_is_printed_whose_place_a_key_could_take_unseen` in tests/cli/test_sign_up.py. `test_a_sign_up_in_the_block_before_the_organizers_word_takes_no_printed_invitations_place` in tests/protocol/test_invited.py is expected to fail.
+**Test.** `test_no_invitation_is_printed_whose_place_a_key_could_take_unseen` and the test after it in tests/cli/test_sign_up.py.

@@ -24,9 +24,12 @@ The real peers also showed that the advised line, from `invite --renew` without 
 **An emptied ledger.** An independent test of that fix found that a folder without a bookmark was not asked if its ledger's file remained, but was empty or garbled. Only the file's existence was checked.
 Now such a folder tries the rescue on a temporary copy, and needs the code if that finds no block (`test_so_does_one_whose_ledger_cannot_be_read`). To ask at any damage would have shut out a lone founder whose blocks can be saved.
 
+**An early backup.** A review of the known bugs proposed that every unproven folder whose ledger ends with one voter should need the code. That would also stop each newcomer that reboots while it waits for a seat. So `join` asks only if the folder [is a copy](../copies-and-reboots.md) or is behind its outer mark, and that voter is another member. The folder then counts as lost, and takes no part before the line's block.
+`test_a_members_backup_from_the_founders_time_alone_needs_a_coded_line` in tests/cli/test_restores.py shows both sides.
+
 **Limit.** A founder who was the only voter at the block that an invitation names can show that invitation's holder a second ledger. It can fill that ledger with as many members as the true one has, all of its own making.
 The newcomer has the same folder and hears the same bytes whichever ledger is the true one, so [no rule of its own can choose](past-voters-sign-another-ledger.md). If it refused every ledger that follows from a single voter, no run could get its second member.
-For the same reason a lost folder must trust whoever answers its code. An early backup, or a ledger of which only early blocks can be rescued, looks like the folder of a member who has slept since.
+For the same reason a lost folder must trust whoever answers its code. An early disk image, or a ledger of which only early blocks can be rescued, looks like the folder of a member who has slept since.
 
 This follows from letting a founder train alone and invite people later. A run whose id were fixed only once all its first voters are known would not have this limit. But its founder could not invite anybody before that, and could still give a newcomer the id of another run. A newcomer must trust its inviter for the run's id in any design.
 

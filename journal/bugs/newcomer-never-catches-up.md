@@ -20,6 +20,10 @@ A first version had no limit in seconds. Wiped peers were then sent old aggregat
 **A lone voter (Z36).** On real peers, one that took 14 steps a second on a capped uplink still outran 6 of 13 newcomers until it was paused. It now rests 0.5 s after each block while an admitted guest, or a member without a place, has been fetching from it for over 10 s. Watchers do not count.
 All of them share an allowance of about two minutes, which comes back at a tenth of the time, so one that only pretends takes a tenth of the pace. A newcomer that gets a vote in this way then slows the run as any slow voter does.
 
+**A slow uplink (NE9).** An independent test of the network found that none of three newcomers joined a founder with 20 Mbit/s and 3 million parameters in four minutes. Half a second was less than its uplink needed, and newcomers that waited for their answers seemed to have given up.
+It now counts a step's time on its uplink for each request, and rests until those have left, for at most 10 s at once and within the same allowance. The three joined after 22 s. A rest of two steps for each newcomer had failed, since they ask for dozens of steps at once.
+The test is `test_a_lone_voter_rests_for_as_long_as_its_uplink_needs_for_its_newcomers`.
+
 **Open.** Two or more voters do not slow down for a newcomer whose link cannot carry their aggregates, since it could not use a seat among them at their pace. They could rest as a lone one does, which was not tried.
 `test_a_few_voters_slow_down_for_a_newcomer_that_they_outrun` in `tests/faults/test_narrow_links.py` is a strict expected failure with two.
 

@@ -25,6 +25,9 @@ To judge a block at a pruned height, the peer keeps two bytes of the digest of e
 We first planned to keep the whole digest of each checkpoint's block. But two ledgers have their checkpoints at different heights, and a short second ledger may have none after the fork. The failing test's copy had taken four steps.
 A peer has no fingerprints of blocks that it skipped with a snapshot, or that an earlier release pruned. It cannot judge a rival that ends among those.
 
+**Open.** We tried giving such a peer the fingerprints of its snapshot's source, by copying them between simulated stores. With true ones it reported the rival. With false ones it accused two honest members of a second ledger, for showing it a true block, so we did not keep that.
+No block vouches for fingerprints. They would need a digest in the signed state, which is a new rule, or the word of more members than can be hostile, which takes a new message. Any linked member that did not skip those blocks still reports the rival.
+
 **Tests.** tests/faults/test_rival_ledgers.py and tests/monitoring/test_silent_trouble.py. For pruned blocks, `test_a_member_is_told_of_a_rival_ledger_that_parted_at_a_pruned_block` and the test after it in tests/faults/test_snapshots.py.
 
-No expected failure shows this limit.
+`test_a_member_is_told_of_a_rival_among_the_blocks_that_its_snapshot_skipped` in that file is expected to fail.

@@ -14,3 +14,13 @@ An independent test of the fixes still lost a withdrawal by following another me
 **Tests.** `test_two_undos_bring_no_line_or_key_back`, `test_a_withdrawal_outlasts_a_detour_through_another_organizers_successor` and `test_a_successor_that_is_entered_again_knows_what_was_withdrawn_meanwhile` in tests/cli/test_successor_withdrawals.py.
 
 **Since then,** [a successor claims nothing](../successors-claim-nothing.md), and this mechanism has been deleted with its tests.
+
+## It came back (PO3)
+
+**Found by** a rerun of the earlier cases on release 0.5.0. In a successor, `invite --revoke` refused the earlier run's key, and `--withdraw-unused` left it alone. After `switch` it admitted a member.
+
+**Cause.** Each run has a register of its own, and `invite` edited only the present one.
+
+**Fix.** A withdrawal goes to the kept run that the line, key or id belongs to, and `--withdraw-unused` goes to all of them. `switch` says that the others work again. Runs of an older format are not reached.
+
+**Test.** `test_nor_one_that_was_withdrawn_in_the_successor` in tests/cli/test_switching.py.

@@ -657,3 +657,24 @@ def test_a_pruned_ledger_knows_its_run():
     outrun(swarm := WatchedSwarm(2, rules=RULES))
     assert not is_of_another_run(swarm.hosts[0].store, swarm.run_id, FakeVerifier())
     assert is_of_another_run(swarm.hosts[0].store, bytes(32), FakeVerifier())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no block vouches for the skipped ones' digests"
+)
+def test_a_member_is_told_of_a_rival_among_the_blocks_that_its_snapshot_skipped():
+    swarm = WatchedSwarm(7, rules=RULES)
+    sleeper = swarm.hosts[6]
+    swarm.advance(1, swarm.hosts)
+    swarm.crash(sleeper)
+    height = sleeper.store.height() + 4
+    swarm.expect(lambda: swarm.hosts[0].store.height() >= height)
+    true = next(commits(swarm.hosts[0].store, height))
+    outrun(swarm, height)
+    swarm.start(sleeper)
+    swarm.expect(lambda: swarm.noted("snapshot", sleeper) and swarm.contributed(sleeper))
+    false = structs.replace(true, block=encode(structs.replace(decode_block(true.block), parent=bytes(32))))
+    for sender in 1, 2:
+        swarm.feed(sleeper, fx.Received(sender, Rival(false)))
+        swarm.wait(0.5)
+    assert swarm.noted("rival", sleeper)
