@@ -10,6 +10,7 @@ Three of four voters must go on after a power cut, although the fourth stays dow
 | It waits for a fixed 2 s, as before | An awake voter behind NAT redials only every 30 s after a long pause. The restored quorum forked in 5 of 6 simulated runs with pauses of 5 and 20 minutes |
 | It waits for as long as a redial can take: 3 s and 6% of its own absence, at most 33 s | Kept. None of those runs forks, and a short crash costs little |
 | The same beyond a mesh | Dropped. A grid of 50 made its first block after 5.6 s in place of 2.7, although all were up. Such swarms always lack somebody |
+| The same for an only voter whose marks are sound | Dropped for a fixed 3 s. Each morning's start would stand still for half a minute, and the test of damaged files met that as a pause |
 | A mark whose change time is later than its write time is a copy | Not built. `chown` and a switch of runs have that effect too, and plain `cp` has not |
 | A mark whose inode is not the noted one is a copy | Kept. It survives renames and changes of owner, and old folders have no note, so they behave as before |
 
@@ -22,7 +23,7 @@ A copy of a retired folder is a move, and does not count.
 ## Costs
 
 - After a general reboot with a member absent or an invitation unused, the first block comes up to 33 s later.
-- An only voter that has invited people waits 3 to 33 s at each start.
+- An only voter that has invited people waits 3 s at each start, and up to 33 s with `--moved`.
 - If most voters move without `retire`, or have file systems whose inodes change at a reboot, their owners need `--moved`.
 
 ## What it misses

@@ -25,8 +25,8 @@ Neither kind is its own witness, and both sit out two heights behind a fence. Th
 **Moving a folder (Z1).** `swarmgrad retire` makes a stopped folder unproven, as a reboot does. An owner runs it before copying, and a service that starts the original later then waits.
 It is not automatic. Retiring at each clean stop would need `--moved` after each Ctrl-C, and a file's time of access shows a backup as well as a move.
 
-**Asking the invited.** A review of the known bugs proposed that a folder which has printed invitations should ask whether anybody has joined. It knows no address of theirs, but they dial its own. So an only voter with unused invitations or absent members now [waits for as long as a redial can take](../copies-and-reboots.md), with `--moved` too. A member who is awake then shows it the later blocks (`test_the_only_voter_hears_whom_it_has_invited_before_it_trains_alone_again`).
-That costs 3 to 33 s at each start. It does not help if those members sleep or cannot dial it, or if only the copy printed their invitations.
+**Asking the invited.** A review of the known bugs proposed that a folder which has printed invitations should ask whether anybody has joined. It knows no address of theirs, but they dial its own. So an only voter with unused invitations or absent members now [gives them time to call](../copies-and-reboots.md): 3 s if its marks are sound, and with `--moved` as long as a redial can take. A member who is awake then shows it the later blocks (`test_the_only_voter_hears_whom_it_has_invited_before_it_trains_alone_again`).
+It does not help if those members sleep or do not dial it in that time, or if only the copy printed their invitations.
 
 **Limit.** While a run has only one voter, that voter can begin a second ledger if its folder is copied without `retire`, or if its virtual machine is restored with its memory. To see why no rule can prevent this, suppose that the only voter stops after block h, and compare two histories.
 

@@ -26,8 +26,12 @@ def test_the_only_voter_does_not_fork_a_run_that_its_copy_took_further():
     assert original.height() == height
 
 
-@pytest.mark.parametrize("moved", [False, True], ids=["its marks are sound", "its owner is wrong"])
-@pytest.mark.parametrize("outage", [15, 600])
+TOO_LATE = pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="sound marks make the wait short")
+
+
+@pytest.mark.parametrize(
+    ("outage", "moved"), [(15, False), (15, True), (600, True), pytest.param(600, False, marks=TOO_LATE)]
+)
 def test_the_only_voter_hears_whom_it_has_invited_before_it_trains_alone_again(outage, moved):
     swarm = WatchedSwarm(1, invited=1)
     (owner,) = swarm.hosts
