@@ -1,6 +1,7 @@
 """However many members come, a run exports about what one PyTorch process with full steps would."""
 
 import random
+from collections import defaultdict
 from pathlib import Path
 
 import msgspec
@@ -13,6 +14,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.numeric.rates import FULL_STEP, resized
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules import order
+from swarmgrad.protocol.training.exchange import Exchange
 from swarmgrad.protocol.types.amendments import Change, Rates
 from swarmgrad.protocol.types.run import Workload
 from tests.parity.noisy_bowl import FLOATS, slope
@@ -126,3 +128,25 @@ def test_a_run_goes_over_from_the_first_revision_as_its_members_upgrade(start):
     swarm.advance(20, swarm.hosts)
     hashes = {(note["step"], note["state_hash"]) for note in swarm.noted("applied")}
     assert len(hashes) == len(dict(hashes)) and not swarm.noted("convicted")
+
+
+@pytest.mark.parametrize("revision", [1, 2])
+def test_members_begin_on_the_very_plan_that_the_ledger_then_fixes(monkeypatch, revision):
+    """Two plans with the same jobs would give their slices the same names in transit, and stall the try."""
+    plans, begin = defaultdict(set), Exchange._begin
+
+    def noting(self, plan):
+        plans[self._stage.number, plan.updates].add(plan)
+        begin(self, plan)
+
+    monkeypatch.setattr(Exchange, "_begin", noting)
+    rules = {"workload": Workload(7), "checkpoint_steps": 2}
+    swarm = WatchedSwarm(4, rules=rules, options={"floats": FLOATS, "local_steps": 4}, revision=revision)
+    swarm.advance(2)
+    for host in swarm.hosts if revision == 1 else ():
+        host.profile.revision = 2
+        swarm.restart([host])
+        swarm.advance(1, swarm.hosts)
+    swarm.advance(10)
+    assert swarm.view.state.training.last_step.planned == 2
+    assert all(len(each) == 1 for each in plans.values())

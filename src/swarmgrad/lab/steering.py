@@ -29,9 +29,9 @@ from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec, Precision, Span
 from swarmgrad.protocol.core_jobs import Job
 from swarmgrad.protocol.quorums import most_hostile
-from swarmgrad.protocol.rules import order, workers
+from swarmgrad.protocol.rules import order, tries, workers
 from swarmgrad.protocol.training.jobs import ComputeUpdate
-from swarmgrad.protocol.types.jobs import Plan, Update, UpdateJob
+from swarmgrad.protocol.types.jobs import Update, UpdateJob
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId, Rules, TaskSpec
 from swarmgrad.tasks.base import Vector
 
@@ -82,8 +82,7 @@ class _Coalition:
 
         def lean_without(left_out: Sequence[UpdateJob]) -> float:
             kept = [job for job in true if job not in left_out]
-            divisor = view.rules.workload.step_batches
-            plan = Plan(updates_without(left_out), attempt.columns, divisor)
+            plan = tries.plan_of(run, attempt, updates_without(left_out))
             slices = [
                 updates.slice_of(
                     run, model.radii, plan, name, at, [packed[job].inputs[at] for job in kept]
@@ -92,7 +91,7 @@ class _Coalition:
             ]
             aggregate = codec.aggregate(slices, model.radii.published(codec, run.optimizer))
             if self._tactic.aim == "rounding":
-                aggregate -= sum(true[job] * np.float32(len(job.batches) / divisor) for job in kept)
+                aggregate -= sum(true[job] * np.float32(len(job.batches) / plan.divisor) for job in kept)
             return float(aggregate @ direction)
 
         needed = (w for w in works if not attempt.ring.is_enough(set(w.crew) - scene.allies, attempt.least))

@@ -36,6 +36,17 @@ def _true_updates(step: StepRecord) -> list[np.ndarray]:
     return found
 
 
+def _divisors_of_rounds(step: StepRecord) -> list[int]:
+    """Rounds are averaged over the crews that a try's members can form, whichever of those then fail.
+
+    Only in a shuffled ring can gaps make those crews fewer.
+    """
+    workload, attempt = step.view.run.rules.workload, step.view.state.training.current
+    most = max(1, sum(map(len, attempt.crews)) // max(attempt.least, attempt.ring.need(0)))
+    counts = range(len(attempt.crews) if attempt.ring.allowance else most, most + 1)
+    return [min(workload.step_batches, crews * workload.job_batches) for crews in counts]
+
+
 class Audit:
     """Computes every step of a run again."""
 
@@ -73,9 +84,9 @@ class Audit:
         """This sum is in plain arithmetic, with every batch at one weight however many the step has."""
         sizes, shift = [len(update.job.batches) for update in step.plan.updates], self.verdicts["shift"]
         divisor = step.view.run.rules.workload.step_batches
-        if step.view.run.task.has_rounds:  # They are averaged over the crews that are there.
-            shift.expect(len(sizes) <= step.plan.divisor <= divisor, f"step {step.step} has a wrong divisor")
+        if step.view.run.task.has_rounds:
             divisor = step.plan.divisor
+            shift.expect(divisor in _divisors_of_rounds(step), f"step {step.step} has a wrong divisor")
         total = np.float32(np.dot(sizes, true) / divisor)
         is_logged = isclose(hypot(*step.radii), self._logged[step.step])
         shift.expect(is_logged, f"step {step.step} logged another radius")

@@ -1,5 +1,6 @@
 """The course of a try. Its crews compute their jobs, a plan is fixed, and the exchange makes the step."""
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from swarmgrad.protocol.rules import closing, queue, tallies, workers
@@ -7,7 +8,7 @@ from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.state import State, Try, Work
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.jobs import Plan, Update
-from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.run import PeerId, Run
 
 
 def fix_plan_if_complete(draft: Draft) -> None:
@@ -37,20 +38,25 @@ def _fix_plan(draft: Draft, attempt: Try) -> None:
     updates = tuple(
         Update(work.job, work.certified.value) for work in attempt.works if work.certified and _counts(work)
     )
-    attempt.plan = Plan(updates, attempt.columns, _divisor(draft, attempt))
+    attempt.plan = plan_of(draft.run, attempt, updates)
     attempt.phase, attempt.closing = "exchange" if updates else "failed", None
 
 
-def _divisor(draft: Draft, attempt: Try) -> int:
+def plan_of(run: Run, attempt: Try, updates: tuple[Update, ...]) -> Plan:
+    """Members begin on a plan before the ledger fixes it, so the rest must be known as the try opens."""
+    return Plan(updates, attempt.columns, _divisor(run, attempt))
+
+
+def _divisor(run: Run, attempt: Try) -> int:
     """Gradients add up, but rounds are averaged, so a step of rounds counts only the crews that are there.
 
     Attackers must not make the rounds that they like weigh more. So neither a failed crew nor the larger
     crews after a failed try lower the divisor.
     """
-    workload = draft.rules.workload
-    if draft.state.revision < 2 or not draft.run.task.has_rounds:
+    workload, opened_at_revision_1 = run.rules.workload, attempt.misses is UNSET
+    if opened_at_revision_1 or not run.task.has_rounds:
         return workload.step_batches
-    usual = attempt.ring.cut(set[PeerId]().union(*attempt.crews), attempt.least, draft.rules.slack)
+    usual = attempt.ring.cut(set[PeerId]().union(*attempt.crews), attempt.least, run.rules.slack)
     return min(workload.step_batches, max(len(usual), len(attempt.crews)) * workload.job_batches)
 
 

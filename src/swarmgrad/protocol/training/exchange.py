@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core_jobs import SaveBlobs
 from swarmgrad.protocol.net.early import Early
+from swarmgrad.protocol.rules import tries
 from swarmgrad.protocol.training.columns import Columns
 from swarmgrad.protocol.training.intake import Intake
 from swarmgrad.protocol.training.jobs import Computed, OpenInput
@@ -183,7 +184,7 @@ class Exchange:
         if (self.columns and self.columns.tag != SLICE) or not all(root for _, root in jobs):
             jobs = [(work, root) for work, root in jobs if work.certified and attempt.closing]
         updates = tuple(Update(work.job, root) for work, root in jobs if root)
-        return Plan(updates, attempt.columns, stage.view.rules.workload.step_batches) if updates else None
+        return tries.plan_of(stage.view.run, attempt, updates) if updates else None
 
     def _begin(self, plan: Plan) -> None:
         stage = self._stage
