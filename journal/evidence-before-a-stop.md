@@ -6,7 +6,7 @@
 
 | Exit | It owes |
 |---|---|
-| `leave` | its last step, unless more members than may be hostile have said that they hold it or a quorum has stored a later one, and each needed shard for which nobody has given a receipt |
+| `leave` | its last step, unless more members than may be hostile have said that they hold it or a quorum has stored a later one, and each needed shard for which nobody has given a receipt. An archive also owes its old steps and replaced data, and any peer its due exports |
 | A stop | the same, but only where a member that stays is linked and is seen to lack them. The folder is kept, and otherwise the last peer of every shutdown would fail |
 | A break | nothing, since the peer returns by itself |
 | An archive at the run's end, or at `--steps` | the blocks, steps and shards that a survey of its disk finds missing |
@@ -23,6 +23,10 @@
 A receipt is a word and no proof. A proof would gain nothing, since a liar can fetch the shard, prove it and delete it. Where the run allows for liars, a source, an archive or a member that leaves for good therefore stays while members copy any shard that has fewer than two or three receipts.
 
 A member that is leaving for good gives no receipts, and its word on steps does not count once the ledger lists it as gone. So two leavers never rely on each other. After the run's end no block takes a notice, and such a member reports no step instead.
+
+## Evidence for an archive's steps
+
+Only another archive's receipt counts, since every other member will prune the step. A receipt for each step would take minutes for a long run, and a member's bare word that it has no gaps would miss rot. So a request names a step, and the archive reads that step and the next few megabytes of them, and answers with a byte for each. Nothing lists the archives, so a leaver whose links do not suffice dials the members with an open port in turn.
 
 ## Unequal disks
 

@@ -47,6 +47,7 @@ MOVED = {
 # A file of the product's own, from what is in memory, or a mark that holds no data.
 WRITTEN_WHOLE = {
     "cli/enrolment": "_prepare",
+    "cli/exporter": "remember_order",
     "cli/pause": "run",
     "cli/resume": "run",
     "node/amending/answers": "save_answers mark_joined offering",

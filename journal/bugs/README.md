@@ -39,6 +39,7 @@ A limit has an argument that no fix is possible.
 - [A slow majority sets the pace](slow-majority-sets-the-pace.md)
 - [A run waits once 65,536 batches are missing](missing-batches-stop-the-run.md)
 - [`verify` of an unmigrated folder checks no evidence for its bans](old-bans-are-not-verified.md)
+- [A member behind NAT cannot finish leaving if only others behind NAT hold its data](receipts-need-a-link.md)
 - [Format 7 misses time limits that format 6 met](slower-to-react.md)
 
 ## Limits of the design

@@ -9,6 +9,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from swarmgrad.cli.exporter import RECORD
 from swarmgrad.node.overview import shards
 
 
@@ -73,6 +74,22 @@ def test_a_pause_ends_a_handover_and_the_next_leave_completes_it(collective):
     assert "has left the run" in collective.succeed("leave", "--home", organizer.home)
     assert set(os.listdir(organizer.home / "shards")) <= set(os.listdir(archive.home / "shards"))
     assert json.loads(usage.read_text())["uploaded_bytes"] > before + 1_000_000
+
+
+def test_a_leave_first_writes_the_exports_that_a_killed_peer_still_owes(collective):
+    collective.found(min_peers=2)
+    exports = collective.folder / "exports"
+    organizer = collective.join("organizer", "--export-every", 5, exports, "--steps", 10)
+    collective.join("member", *collective.invite(), "--address", collective.address())
+    assert organizer.wait() == 0, organizer.output
+    earlier = {"exported": 5, "writing": 5}  # As if it had been killed before it could begin the second.
+    (exports / RECORD).write_text(json.dumps(json.loads((exports / RECORD).read_text()) | earlier))
+    (due := exports / "step-00000010.safetensors").unlink()
+    due.mkdir()
+    refused = collective.command("leave", "--home", organizer.home)
+    assert refused.returncode == 2 and "the exports of step 10 are still due" in refused.stderr
+    due.rmdir()
+    assert "has left the run" in collective.succeed("leave", "--home", organizer.home) and due.is_file()
 
 
 def test_a_folder_resumes_although_its_input_stays_open_and_empty(collective):

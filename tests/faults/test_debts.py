@@ -239,6 +239,64 @@ def test_the_data_counts_after_the_runs_end_too_since_a_successor_needs_it(start
     assert "of its shards. Keep its folder" in said if share < 1 else said == ""
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="relays carry nothing for a member without a seat"
+)
+def test_a_member_behind_nat_leaves_on_the_receipts_of_another(start):
+    swarm = start([0.03, 1.1, 1.1], (2, 3))
+    source, _, keeper, leaver = swarm.hosts
+    if not swarm.trains(5) or leave(swarm, source) or sound(swarm, [keeper]) != swarm.names:
+        pytest.fail("the data has not passed to the members behind NAT")
+    assert leave(swarm, leaver) == ""
+
+
+def with_archives(count, peers=4):
+    swarm = Simulation([Profile() for _ in range(peers)], steps=10_000, archive=True, floats=4096)
+    for host in swarm.hosts[count:]:
+        host.peer.ctx.options = replace(host.peer.ctx.options, archive=False)
+    assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= 30, 120)
+    return swarm
+
+
+def test_the_only_archive_names_its_steps_although_others_have_yet_to_prune_them():
+    swarm = with_archives(1)
+    said = complaint(swarm, swarm.hosts[0], fx.Leave(for_good=True), LEAVE_SECONDS)
+    assert "no other archive has shown a sound copy of steps 1 to " in said and "Keep its folder" in said
+
+
+@pytest.mark.parametrize("damaged", [False, True])
+def test_an_archive_leaves_once_another_has_read_all_its_steps(monkeypatch, damaged):
+    swarm = with_archives(2)
+    leaver, heir, *_ = swarm.hosts
+    read, spoilt = heir.store.read, heir.store.pack_digests("aggregate", 7)[:damaged]
+    monkeypatch.setattr(heir.store, "read", lambda digest: None if digest in spoilt else read(digest))
+    said = leave(swarm, leaver)
+    assert "no other archive has shown a sound copy of step 7. Keep" in said if damaged else said == ""
+
+
+def test_a_step_that_an_archive_cannot_read_just_now_is_still_owed(monkeypatch):
+    swarm = with_archives(2)
+    for host in swarm.hosts[:2]:
+        host.store.delete_packs("aggregate", 2)
+    monkeypatch.setattr(swarm.hosts[0].store, "unread_packs", lambda _: {1})
+    assert "no other archive has shown a sound copy of step 1. Keep" in leave(swarm, swarm.hosts[0])
+
+
+def test_two_archives_do_not_leave_on_each_others_word():
+    swarm = with_archives(2, peers=7)
+    for host in swarm.hosts[:2]:
+        swarm.feed(host, fx.Leave(for_good=True))
+    assert swarm.run_until(lambda: all(host.stop for host in swarm.hosts[:2]), 120)
+    assert all("no other archive has shown" in explain(host.stop) for host in swarm.hosts[:2])
+
+
+def test_an_archive_stays_while_a_new_one_copies_its_steps():
+    swarm = with_archives(1)
+    heir = swarm.join(Profile())
+    assert swarm.run_until(lambda: heir.peer.ctx.me >= 0, 120)
+    assert leave(swarm, swarm.hosts[0]) == "" and held_steps(heir) >= set(range(1, 31))
+
+
 def test_a_shard_that_the_disk_cannot_show_just_now_is_still_owed(start):
     swarm = start([1.1])
     source, keeper = swarm.hosts
@@ -278,6 +336,23 @@ def test_scheduled_data_is_handed_over_or_named(start, tmp_path, archive):
         assert said == "" and all((swarm.folder_of(heir) / name.hex()).exists() for name in spec.shard_names)
     else:
         assert f"a sound copy of {len(spec.shard_names)} of its shards" in said
+
+
+@pytest.mark.parametrize("has_heir", [False, True])
+def test_an_archive_that_leaves_owes_its_replaced_data(start, tmp_path, has_heir):
+    swarm = start([9, 9, 9])
+    source, archive, heir, _ = swarm.hosts
+    for host in [archive, heir][: 1 + has_heir]:
+        host.peer.ctx.options = replace(host.peer.ctx.options, archive=True)
+    assert swarm.trains(3)
+    (tmp_path / "new").write_bytes(random.Random(1).randbytes(BATCH_BYTES * 161))
+    spec = prepare_task("records:make", {}, [tmp_path / "new"], swarm.shards, 0)
+    data = Data(0, spec.shards, spec.dataset, spec.data_bytes, spec.plain_bytes, 0, 1.0)
+    swarm.wish(source, motion=Motion(1, encode(Change(data=data))))
+    assert swarm.run_until(lambda: archive.peer.ctx.view.run.task.has_data_of(spec), 120) and swarm.trains(5)
+    swarm.feed(archive, fx.Leave(for_good=True))
+    assert swarm.run_until(lambda: archive.stop, 120)
+    assert archive.stop.owed.shards == (0 if has_heir else SHARDS + 1)
 
 
 def ended_without_an_archive():

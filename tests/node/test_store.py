@@ -517,6 +517,15 @@ def test_a_repair_names_an_unreadable_pack_and_a_start_takes_it_back(filled, mon
         assert all(map(store.read, DIGESTS)) and contents(filled / "packs") == before
 
 
+def test_a_pack_that_could_not_be_read_at_the_start_is_still_named(filled, monkeypatch):
+    with unreadable(monkeypatch, "step.1."), closing(Store(filled)) as store:
+        assert (store.packs("step"), store.unread_packs("step"), store.unread_packs("other")) == (
+            [],
+            {1},
+            set(),
+        )
+
+
 def test_a_damaged_pack_is_written_again_once_another_has_its_blob(store, tmp_path):
     fill(store)
     before = contents(tmp_path / "packs")

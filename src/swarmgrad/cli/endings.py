@@ -28,6 +28,7 @@ _WAITS = {
     Wait.RECEIPTS: "Checking that the others hold sound copies of this peer's data.",
     Wait.GAPS: "Fetching the steps and the data that this archive still lacks.",
     Wait.LAST_STEP: "Staying until the others have the last step.",
+    Wait.HISTORY: "Checking that another archive holds sound copies of this one's steps.",
     Wait.OWN_DISK: "Fetching the last steps, so that this folder can found a successor.",
 }
 
@@ -85,7 +86,8 @@ def name_steps(steps: Iterable[int]) -> str:
 
 
 def _debts(stop: Stop) -> str:
-    complaints = [_last_copies(stop)] if stop.owed.step is not None or stop.owed.shards else []
+    owed = stop.owed
+    complaints = [_last_copies(stop)] if owed.step is not None or owed.shards or owed.history else []
     if gaps := " and ".join(_gaps(stop.owed)):
         advice = "run the same command again while a member that has them runs, with --stay after the end"
         complaints.append(f"this archive lacks {gaps}: {advice}")
@@ -98,9 +100,15 @@ def _last_copies(stop: Stop) -> str:
         debts.append(f"too few members have shown that they hold step {owed.step:,}")
     if owed.shards:
         debts.append(f"no other member has shown a sound copy of {owed.shards:,} of its shards")
+    if owed.history:
+        debts.append(f"no other archive has shown a sound copy of {name_steps(owed.history)}")
     reason = ", and ".join(debts) + (f" (it serves no longer, as {stop.reason})" if stop.reason else "")
     if not stop.for_good:
         return f"this peer has stopped, but {reason}. Keep its folder. The same command resumes"
+    if owed.history and owed.step is None:
+        return _not_left(
+            reason, f"{_AGAIN} once another member runs with --archive, unless nobody wants those"
+        )
     takers = "members with an open port have room" if owed.shards else "other members are running"
     return _not_left(reason, f"{_AGAIN} once {takers}, unless nobody wants the run or its model")
 

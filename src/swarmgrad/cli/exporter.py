@@ -22,6 +22,8 @@ from swarmgrad.errors import Invalid, UserError, describe
 from swarmgrad.node.events import Event
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.holdings import last_logged_step
+from swarmgrad.node.inspect.offline import stored_view
+from swarmgrad.node.sectors import read_whole
 from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.succession.lineage import held_runs, lineage_of
 
@@ -50,6 +52,45 @@ class _Progress(msgspec.Struct):
     """The exports on which the command has not yet ended."""
     hashes: dict[int, str] = {}
     """The state hashes of the latest steps that were due."""
+
+
+class _Order(msgspec.Struct):
+    """What the last `join` was to export. It is kept in the peer's folder, for `leave`."""
+
+    every: int = 0
+    folder: bytes = b""
+
+
+def remember_order(home: Home, every: int = 0, folder: Path | None = None) -> None:
+    if folder or home.exports_file.exists():
+        write_durably(home.exports_file, msgspec.json.encode(_Order(every, os.fsencode(folder or ""))))
+
+
+def write_due_exports(home: Home, tell: Callable[[str], None]) -> None:
+    """Before a folder may be deleted. Its peer may have been stopped or killed with exports still due."""
+    if not home.exports_file.exists():
+        return
+    try:
+        order = msgspec.json.decode(read_whole(home.exports_file), type=_Order)
+    except msgspec.DecodeError:
+        raise UserError(f"{home.exports_file} is damaged: delete it if no export is due") from None
+    record = Path(os.fsdecode(order.folder), RECORD)
+    if not (order.every and record.exists()):
+        return
+    try:
+        exporter = Exporter(home, order.every, record.parent, [], "/", tell)
+        step, view = last_logged_step(home), stored_view(home)
+        is_last = view and view.state.training.ending and view.step == step
+        exporter({"event": "finished" if is_last else "replayed", "step": step})
+        exporter.finish()
+        exporter.stop()
+        exporter.require_all()
+    except UserError as error:
+        raise UserError(
+            f"this peer has not left, since {error}. Keep its folder, and run `swarmgrad leave` again. "
+            f"To do without the exports, first delete {home.exports_file}"
+        ) from None
+    remember_order(home)
 
 
 def command_words(command: str | None) -> list[str]:

@@ -66,7 +66,6 @@ _SENTENCES = {
 _SOURCE_GOES = (
     "This peer is the source of the data, so keep its folder until `swarmgrad leave` has succeeded."
 )
-_ARCHIVE_GOES = " Only archives keep old steps and replaced data, so keep this folder if you want those."
 _NEWS = {
     "joined": "{who} joined.",
     "left": "{who} left.",
@@ -165,7 +164,7 @@ class Narrator:
             if event["owes"]:
                 return ""  # The error that follows says what is left undone.
             if event["for_good"]:
-                return "This peer has left the run." + (_ARCHIVE_GOES if ctx.options.archive else "")
+                return "This peer has left the run."
             kept = " The run still counts on this peer's vote, and may pause until it can do without."
             kept = "" if event["seat_released"] else kept
             return kept.strip() if event["reason"] else f"Stopped.{kept} The same command resumes."

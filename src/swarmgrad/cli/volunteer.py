@@ -19,7 +19,7 @@ from swarmgrad.arguments import between
 from swarmgrad.cli import forks, signals
 from swarmgrad.cli.endings import explain
 from swarmgrad.cli.enrolment import enrol
-from swarmgrad.cli.exporter import Exporter, command_words
+from swarmgrad.cli.exporter import Exporter, command_words, remember_order, write_due_exports
 from swarmgrad.cli.narrator import Narrator
 from swarmgrad.cli.outlet import outlet_of
 from swarmgrad.cli.service import stays_by_default
@@ -61,6 +61,9 @@ def take_part(arguments: Namespace) -> NoReturn:
             sys.stdin = open("/dev/tty")  # noqa: SIM115
     if not arguments.returning:
         _once_there_is_room(lambda: enrol(arguments))
+    if arguments.for_good:
+        with home.locked():
+            write_due_exports(home, _tell)
     if arguments.stay is None:
         arguments.stay = not arguments.for_good and stays_by_default(home)
     keep_freed_memory()
@@ -89,6 +92,9 @@ def take_part(arguments: Namespace) -> NoReturn:
     if not arguments.for_good:
         with home.locked():
             trim_log(home.events_file, home.settings().log_room)
+            _once_there_is_room(
+                lambda: remember_order(home, *exports[:2]) if exports else remember_order(home)
+            )
         if breaks.outgrown:
             shrink(home, home.settings().disk_bytes - kept)
         if view := stored_view(home):

@@ -60,6 +60,11 @@ class Home:
         return self.path / "usage.json"
 
     @property
+    def exports_file(self) -> Path:
+        """Where `--export-every` has last written."""
+        return self.path / "export-order.json"
+
+    @property
     def code_file(self) -> Path:
         """Random bytes, while a key that has lost its folder waits for a new line or for its block."""
         return self.path / "code"

@@ -250,6 +250,20 @@ class FindGaps(Job[list[tuple[int, StepRecord]]]):
     heights: range
 
 
+class ListSteps(Job[list[int]]):
+    """The steps that have aggregates on my disk, sound or not, oldest first."""
+
+    queue = Queue.SERVE
+
+
+@dataclass(frozen=True)
+class CheckSteps(Job[set[int]]):
+    """Those of these steps whose blocks and aggregates are read from my disk now, and are sound."""
+
+    queue = Queue.SERVE
+    steps: range
+
+
 @dataclass(frozen=True)
 class Replay(Job[View | None]):
     """The view after my stored blocks up to `last`, or up to a damaged one. None if the first is damaged.

@@ -10,6 +10,7 @@ from swarmgrad.protocol.data.receipts import Receipts
 from swarmgrad.protocol.follower import Follower
 from swarmgrad.protocol.lifecycle import Owed
 from swarmgrad.protocol.network import Network
+from swarmgrad.protocol.sync.bequest import Bequest
 from swarmgrad.protocol.sync.survey import Survey
 from swarmgrad.protocol.types.net_messages import Give, Lack, Want
 from swarmgrad.protocol.types.records import Record
@@ -25,14 +26,15 @@ class Debts:
     def __init__(self, ctx: Core, network: Network, follower: Follower) -> None:
         self._ctx, self._network, self._follower = ctx, network, follower
         self.audit, self.survey = Audit(ctx, network.loader), Survey(ctx)
-        self._receipts = Receipts(ctx, network.loader)
+        self._receipts, self._bequest = Receipts(ctx, network.loader), Bequest(ctx, network.heir_search)
 
     def takes(self, sender: PeerId, message: Record, blob: Blob | None) -> bool:
         """Whether nobody else need see this message."""
-        if isinstance(message, Give) and blob:
-            self.audit.hear(sender, blob.digest, blob)
-        elif isinstance(message, Lack):
-            self.audit.hear(sender, message.digest, None)
+        for asker in self.audit, self._bequest:
+            if isinstance(message, Give) and blob:
+                asker.hear(sender, blob.digest, blob)
+            elif isinstance(message, Lack):
+                asker.hear(sender, message.digest, None)
         return isinstance(message, Want) and sender >= 0 and self._receipts.takes(sender, message.digest)
 
     def lacking(self, peers: Iterable[PeerId], height: int, step: int, *, held: bool = False) -> list[PeerId]:
@@ -93,8 +95,8 @@ class Debts:
         ctx, audit = self._ctx, self.audit
         if ctx.membership.for_good:
             is_unread = audit.has_begun and not audit.is_listed
-            shards = len(self._network.loader.needed if is_unread else audit.unheld)
-            return Owed(None if self.is_held(height, step) else step, shards)
+            shards = len(audit.owed if is_unread else audit.unheld)
+            return Owed(None if self.is_held(height, step) else step, shards, self._bequest.unheld(step))
         stayers = ctx.links & self.heirs - ctx.view.membership.away
         is_lacked = stayers and not (self._holders(height, step) or self.has_been_passed(step))
         return Owed(
@@ -107,10 +109,17 @@ class Debts:
         shards = self._network.loader.lacking if survey.has_begun else 0
         return replace(owed, lacking_blocks=survey.blocks, lacking_steps=survey.steps, lacking_shards=shards)
 
+    @property
+    def _patience(self) -> float:
+        return max(GAP_SECONDS, 2 * self._network.fetcher.bulk_patience())
+
+    def is_passing_on_history(self, step: int) -> bool:
+        """Call this on each heartbeat. Whether another archive may yet show more of my steps."""
+        return self._ctx.membership.for_good and self._bequest.review(step, self._patience)
+
     def is_filling_archive(self, since: float) -> bool:
         """Whether gaps may be left, and may still be filled."""
         ctx, survey = self._ctx, self.survey
         gained_at = max(since, survey.changed_at, self._network.loader.gained_at)
-        patience = max(GAP_SECONDS, 2 * self._network.fetcher.bulk_patience())
-        may_gain = bool(self.with_gaps(Owed())) and ctx.now < gained_at + patience
+        may_gain = bool(self.with_gaps(Owed())) and ctx.now < gained_at + self._patience
         return survey.has_begun and (may_gain or not survey.has_looked)

@@ -221,6 +221,9 @@ class Leaving:
     def _wait_to_pass_on(self) -> Wait | None:
         """The voters who stay may lack my last block, the last step, or data that only I hold."""
         for_step, for_data = self._wait_for_step(), self._wait_for_data()
+        if self.debts.is_passing_on_history(self._last[1]) and not self._reason:
+            self._since = self._ctx.now
+            return for_data or for_step or Wait.HISTORY
         return for_data or for_step
 
     def _wait_for_step(self) -> Wait | None:

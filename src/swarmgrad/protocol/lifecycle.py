@@ -91,6 +91,8 @@ class Wait(Enum):
     RECEIPTS = auto()
     """Nobody has shown me a copy of some shard that I hold."""
     LAST_STEP = auto()
+    HISTORY = auto()
+    """No other archive has shown me a copy of some step that my archive holds."""
     OWN_DISK = auto()
     QUIET = auto()
     ABSENTEES = auto()
@@ -106,6 +108,8 @@ class Owed:
     """My last step, if too few others are shown to hold it."""
     shards: int = 0
     """How many of mine nobody else is shown to hold."""
+    history: tuple[int, ...] = ()
+    """The steps of my archive that no other archive is shown to hold, if my folder may be deleted."""
     lacking_blocks: int = 0
     lacking_steps: tuple[int, ...] = ()
     lacking_shards: int = 0

@@ -51,6 +51,8 @@ class Network:
         self.loader = Loader(ctx, self.fetcher, lambda: self.links.update())
         self.searches = Search(ctx, lambda: self.links.update()), Search(ctx, lambda: self.links.update())
         """An archive's, for old steps and for old blocks."""
+        self.heir_search = Search(ctx, lambda: self.links.update())
+        """For another archive, as this one leaves."""
         self.links: Links = Links(ctx, self.router, self.puncher, neighbours, self._holders)
         self._replies = Quota(REPLIES_PER_BEAT)
         self._rejects = Quota(REJECTS_PER_BEAT)
@@ -140,7 +142,7 @@ class Network:
                 ctx.effects.append(fx.Probe(sender, message.address))
 
     def _holders(self) -> set[PeerId]:
-        return self.loader.links().union(*(search.peers for search in self.searches))
+        return self.loader.links().union(*(search.peers for search in (*self.searches, self.heir_search)))
 
     def _on_address(self) -> None:
         for peer in sorted(self._ctx.links):

@@ -182,6 +182,9 @@ class MemoryStore(Store):
         sizes = ((name, sum(blob.size for blob in pack.values())) for name, pack in self._blobs.items())
         return sorted((number, size) for (found, number), size in sizes if found == kind)
 
+    def unread_packs(self, kind: str) -> set[int]:
+        return set()
+
     def pack_digests(self, kind: str, number: int) -> list[bytes]:
         return list(self._blobs.get((kind, number), ()))
 

@@ -7,7 +7,7 @@ from itertools import islice
 from typing import Any
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.errors import Invalid
+from swarmgrad.errors import DiskError, Invalid
 from swarmgrad.node.compute import bases, fingerprints, handovers
 from swarmgrad.node.compute.history import SNAPSHOT, WAL_RECORD, History, commits, sound_blocks
 from swarmgrad.node.compute.leftovers import Leftovers
@@ -117,6 +117,20 @@ class Librarian:
     def _find_gaps(self, job: jobs.FindGaps) -> list[tuple[int, StepRecord]]:
         works = (block.work for block in sound_blocks(self._store, job.heights.start, job.heights.stop - 1))
         return [(work.number, work) for work in works if work and not all(map(self._store.has, work.roots))]
+
+    @perform.register
+    def _list_steps(self, job: jobs.ListSteps) -> list[int]:
+        unread = self._store.unread_packs("aggregate")  # First, since one may become readable meanwhile.
+        return sorted(unread.union(step for step, _ in self._store.packs("aggregate")))
+
+    @perform.register
+    def _check_steps(self, job: jobs.CheckSteps) -> set[int]:
+        sound = set()
+        with suppress(Invalid, DiskError):
+            for work in islice(self._history.works(job.steps.start, page=1), len(job.steps)):
+                if all(map(self._store.read, work.roots)):
+                    sound.add(work.number)
+        return sound
 
     @perform.register(jobs.Replay)
     def _replay(self, job: jobs.Replay) -> View | None:

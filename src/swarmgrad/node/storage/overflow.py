@@ -210,6 +210,9 @@ class Overflow(Store):
                     sizes[number] = sizes.get(number, 0) + sum(blob.size for blob in pack.values())
             return sorted(sizes.items())
 
+    def unread_packs(self, kind: str) -> set[int]:
+        return self._disk.unread_packs(kind)
+
     def pack_digests(self, kind: str, number: int) -> list[bytes]:
         with self._lock:
             stored = () if (kind, number) in self._held.deleted else self._disk.pack_digests(kind, number)

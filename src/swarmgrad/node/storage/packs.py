@@ -218,6 +218,11 @@ class Packs:
             totals[pack.number] = totals.get(pack.number, 0) + pack.size
         return sorted(totals.items())
 
+    def unread(self, kind: str) -> set[int]:
+        with self._lock:
+            names = [_NAME.fullmatch(path.with_suffix(_FINISHED).name) for path in self._unread]
+        return {int(name[2]) for name in names if name and name[1] == kind}
+
     def digests(self, kind: str, number: int) -> list[bytes]:
         packs = (pack for pack in self._of_kind(kind) if pack.number == number)
         return list(dict.fromkeys(digest for pack in packs for digest in pack.extents))

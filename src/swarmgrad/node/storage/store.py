@@ -177,6 +177,10 @@ class Store:
         """Each number, ascending, with the bytes of all its packs."""
         return self._packs.sizes(kind)
 
+    def unread_packs(self, kind: str) -> set[int]:
+        """The numbers that `packs` leaves out since a file could not be read, although it may be sound."""
+        return self._packs.unread(kind)
+
     def pack_digests(self, kind: str, number: int) -> list[bytes]:
         """Each digest once. Those of one pack are in the order written."""
         return self._packs.digests(kind, number)

@@ -45,7 +45,7 @@ class Audit:
         self._holders: dict[bytes, set[PeerId]] = {}
         self._members: dict[PeerId, _Member] = {}
         self.unheld: set[bytes] = set()
-        """The shards on my disk that the run needs, and of which no member has shown me a sound copy."""
+        """The shards on my disk that I owe, and of which no member has shown me a sound copy."""
         self.gained_at = self.pleaded_at = -inf
         """When I last learnt that a shard is held, and when I last asked anybody to keep one."""
 
@@ -56,7 +56,7 @@ class Audit:
             self.has_begun = True
             self._loader.list_held(self._listed)
         gone = {*roll.former, *roll.banned}
-        self._holders = {name: self._holders.get(name, set()) - gone for name in self._loader.needed}
+        self._holders = {name: self._holders.get(name, set()) - gone for name in self.owed}
         self.unheld = {name for name in self._mine.intersection(self._holders) if not self._holders[name]}
         linked = sorted(peer for peer in ctx.links - gone if peer >= 0)
         self._members = {peer: self._members.get(peer) or _Member(ctx.now) for peer in linked}
@@ -64,9 +64,14 @@ class Audit:
         for peer, member in self._members.items():
             self._ask(peer, member)
 
+    @property
+    def owed(self) -> dict[bytes, None]:
+        """Replaced data counts only if my folder may be deleted."""
+        return self._loader.known if self._ctx.membership.for_good else self._loader.needed
+
     def _listed(self, names: set[bytes]) -> None:
         self._mine, self.is_listed, self.gained_at = names, True, self._ctx.now
-        self.unheld = names.intersection(self._loader.needed)
+        self.unheld = names.intersection(self.owed)
 
     @property
     def scarce(self) -> list[bytes]:

@@ -84,6 +84,7 @@ class Loader:
         """When a shard that I keep last came."""
         self._amendment: tuple[int, bytes, bool] | None = None
         self._needed: dict[bytes, None] | None = None
+        self._known: dict[bytes, None] | None = None
         self._plan_afresh()
         self._follow_amendments()
 
@@ -93,7 +94,7 @@ class Loader:
         name, has_passed = (record.pending.name, record.pending.passed) if record.pending else (b"", False)
         if (news := (record.changed_at, name, has_passed)) != self._amendment:
             self._amendment, self._coming = news, holders.coming(ctx.view)
-            self._needed = None
+            self._needed = self._known = None
             self._early = set(self._coming.shard_names if ctx.options.archive and has_passed else ())
             self._queue += sorted(self._early)
 
@@ -148,6 +149,13 @@ class Loader:
         if self._needed is None:
             self._needed = holders.needed(self._ctx.view)
         return self._needed
+
+    @property
+    def known(self) -> dict[bytes, None]:
+        """Those, and in an archive the shards of replaced data."""
+        if self._known is None:
+            self._known = self.needed | dict.fromkeys(sorted(self._earlier)) if self._earlier else self.needed
+        return self._known
 
     @property
     def lacking(self) -> int:

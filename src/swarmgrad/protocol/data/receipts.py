@@ -1,7 +1,7 @@
-"""Telling a leaver which shards are sound on my disk, and taking over those that nobody else has.
+"""Telling a leaver which shards and steps are sound on my disk, and taking over shards that nobody else has.
 
-Both requests are for blobs whose bytes follow from a shard's name. So they need no message of their own, and
-a release that does not know them answers that it lacks the blob.
+Each request is for a blob whose name follows from a shard's or from a step. So they need no message of their
+own, and a release that does not know them answers that it lacks the blob.
 """
 
 from collections import deque
@@ -10,13 +10,16 @@ from functools import partial
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.protocol.core import Core
-from swarmgrad.protocol.core_jobs import ReadBlobs
+from swarmgrad.protocol.core_jobs import CHUNK_BYTES, CheckSteps, ReadBlobs
 from swarmgrad.protocol.data.loader import Loader
 from swarmgrad.protocol.types.net_messages import Give, Lack
 from swarmgrad.protocol.types.run import PeerId
 
 OPEN_REQUESTS = 256
-"""The most that one leaver has with one member."""
+"""The most that one leaver has with one member, beside one for steps."""
+MOST_STEPS = 256
+"""One receipt covers so many, or as many as fill a chunk."""
+_STEPS = b"the steps that you hold:"
 
 
 def receipt(name: bytes) -> Blob:
@@ -27,6 +30,11 @@ def receipt(name: bytes) -> Blob:
 def plea(name: bytes) -> bytes:
     """Whoever wants this asks me to keep that shard."""
     return derive("keep", name)
+
+
+def from_step(first: int) -> bytes:
+    """An archive answers with this name's receipt, and then a byte for each step: 1 if it is sound."""
+    return _STEPS + first.to_bytes(8)
 
 
 class Receipts:
@@ -48,22 +56,28 @@ class Receipts:
             self._leavers.add(sender)
             ctx.send([sender], Give(), self._hello)
             return True
+        if digest.startswith(_STEPS):
+            self._enter(sender, digest, digest, may_vouch=ctx.options.archive)
+            return True
         if sender not in self._leavers:
             return False
-        if (shards := self._loader.needed) is not self._shards:
+        if (shards := self._loader.known) is not self._shards:
             self._shards, self._pleas = shards, {plea(name): name for name in shards}
             self._receipts = {receipt(name).digest: name for name in shards}
         if digest in self._pleas:
             self._loader.adopt(self._pleas[digest], sender)
-        elif digest not in self._receipts:
-            return False
-        elif ctx.membership.for_good or len(self._waiting.get(sender, ())) >= OPEN_REQUESTS:
+        elif digest in self._receipts:
+            self._enter(sender, digest, self._receipts[digest])
+        return digest in self._pleas or digest in self._receipts
+
+    def _enter(self, sender: PeerId, digest: bytes, name: bytes, *, may_vouch: bool = True) -> None:
+        ctx = self._ctx
+        if ctx.membership.for_good or not may_vouch or len(self._waiting.get(sender, ())) > OPEN_REQUESTS:
             ctx.send([sender], Lack(digest))
         else:
-            self._waiting.setdefault(sender, deque()).append(self._receipts[digest])
+            self._waiting.setdefault(sender, deque()).append(name)
             if not self._is_reading:
                 self._read()
-        return True
 
     def _read(self) -> None:
         self._is_reading = bool(self._waiting)
@@ -71,7 +85,23 @@ class Receipts:
             names = self._waiting.pop(peer := next(iter(self._waiting)))
             name = names.popleft()
             self._waiting |= {peer: names} if names else {}
-            self._ctx.forever.run(ReadBlobs([name]), partial(self._answer, peer, name, self._ctx.now))
+            if name.startswith(_STEPS):
+                self._read_steps(peer, name)
+            else:
+                self._ctx.forever.run(ReadBlobs([name]), partial(self._answer, peer, name, self._ctx.now))
+
+    def _read_steps(self, peer: PeerId, name: bytes) -> None:
+        ctx, began, codec = self._ctx, self._ctx.now, self._ctx.view.codec()
+        first = min(int.from_bytes(name[len(_STEPS) :]), ctx.view.step + 1)
+        count = min(MOST_STEPS, 1 + CHUNK_BYTES // (codec.columns * codec.size("slice")))
+        steps = range(first, min(first + count, ctx.view.step + 1))
+
+        def answer(sound: set[int]) -> None:
+            ctx.forever.after(ctx.now - began, self._read)
+            flags = bytes(step in sound for step in steps)
+            ctx.send([peer], Give(), Blob.of(bytes(receipt(name).data) + flags))
+
+        ctx.forever.run(CheckSteps(steps), answer)
 
     def _answer(self, peer: PeerId, name: bytes, began: float, found: list[Blob | None]) -> None:
         ctx = self._ctx
