@@ -6,11 +6,11 @@ from dataclasses import replace
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.data.audit import Audit
+from swarmgrad.protocol.data.bequest import Bequest
 from swarmgrad.protocol.data.receipts import Receipts
 from swarmgrad.protocol.follower import Follower
 from swarmgrad.protocol.lifecycle import Owed
 from swarmgrad.protocol.network import Network
-from swarmgrad.protocol.sync.bequest import Bequest
 from swarmgrad.protocol.sync.survey import Survey
 from swarmgrad.protocol.types.net_messages import Give, Lack, Want
 from swarmgrad.protocol.types.records import Record
