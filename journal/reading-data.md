@@ -43,7 +43,7 @@ The check costs one more rendering. These are the CPU seconds for 2,000 conversa
 
 Release 0.5.0 found the answers in a rendered conversation and trusted the result. Now two things hold, or the conversation is refused.
 
-1. The marked conversation is encoded like the real one. Exactly the marks of the answers that count must be learnt.
+1. The marked conversation is laid out like the real one. Exactly the marks of the answers that count must be learnt.
 2. The tokens before the last answer are those of the template's prompt for it.
 
 The second could have been a plain refusal. It was tried on the 118 published templates that TRL ships, with 12 conversations each, and SmolLM2's tokenizer with each template's special tokens added. Several whole families fail it on a single question and answer, so the text is instead built from the prompt and the rendered answer.
@@ -63,7 +63,17 @@ The first attempt only inserted the prompt's end into the finished text. It refu
 
 Only the last answer can have its own prompt, because an earlier one is also part of the later prompts. One window for each answer would mend that, at a cost that grows with the square of the turns.
 
-Encoding one exchange took 0.37 to 0.42 ms before and takes 0.84 to 1.12 ms. Ten exchanges of 400 words took 8 to 10 ms, and take 26 to 30 ms. Both are on one core, in three alternating runs.
+At first the checks made encoding 2.5 to 3 times as slow, since they tokenized a conversation three times and repeated renderings. Now the marks are compared with the stop tokens' spellings, the prompt is tokenized only from its last special token on, and no part is rendered twice. On 5,428 combinations of a published template, a conversation and a kind of tokenizer, that changed no token and no refusal.
+
+These are CPU milliseconds with SmolLM2's tokenizer, under its own template and under Qwen 3's. The machine was busy, and each was measured once or twice.
+
+| Conversation | Release 0.5.0 | The first checks | Now |
+|---|---|---|---|
+| One exchange of 40 words | 0.5, 0.7 | 0.9, 1.8 | 0.7, 0.9 |
+| One of 800 words | 2.8, 2.6 | 7.3, 7.3 | 2.8, 3.1 |
+| Ten of 400 words | 13, 24 | 38, 71 | 19, 48 |
+
+What remains is that each answer is also found in the marked conversation, which takes two renderings.
 
 ## The held-out loss
 

@@ -1,5 +1,7 @@
 """Whatever the template and tokenizer, answers are learnt whole and follow the prompt of real use."""
 
+from copy import deepcopy
+
 import numpy as np
 import pytest
 
@@ -10,7 +12,7 @@ from swarmgrad.tasks.data.messages import Chat
 from swarmgrad.tasks.sources import Source
 
 transformers = pytest.importorskip("transformers")
-from tokenizers import Tokenizer, decoders, models, pre_tokenizers, trainers  # noqa: E402
+from tokenizers import AddedToken, Tokenizer, decoders, models, pre_tokenizers, trainers  # noqa: E402
 
 from swarmgrad.tasks.builtin.hf_tokens import end_of_turn  # noqa: E402
 from swarmgrad.tasks.data.chat import ChatEncoder  # noqa: E402
@@ -140,6 +142,49 @@ def test_a_completion_follows_the_tokens_that_its_prompt_has_alone(tokenizer, pr
     tokens, is_learnt = encoded(tokenizer, chat)
     assert tokens[~is_learnt].tolist() == tokenizer(prompt).input_ids
     assert tokenizer.decode(tokens) == f"{prompt}{answer}<e>"
+
+
+@pytest.mark.parametrize(("prompt", "answer"), [("It is ", " blue"), ("So\n    ", "    At")])
+def test_it_does_so_where_an_added_run_of_blanks_spans_the_seam(tokenizer, prompt, answer):
+    (tokenizer := deepcopy(tokenizer)).add_tokens([AddedToken(" " * count) for count in range(2, 9)])
+    test_a_completion_follows_the_tokens_that_its_prompt_has_alone(tokenizer, prompt, answer)
+
+
+@pytest.mark.parametrize("kind", [kind for kind in TEMPLATES if "unknown" not in kind])
+def test_a_thought_in_the_content_is_learnt_as_the_only_one_or_refused(tokenizer, kind):
+    tokenizer.chat_template = TEMPLATES[kind]
+    chat = Chat([ASK, say("assistant", "<think>\nHmm.\n</think>\n\nAt noon.")], "line 1")
+    if kind.startswith(("opens a thought that", "switches")):
+        with pytest.raises(UserError, match=r"reasoning_content|enable_thinking"):
+            encoded(tokenizer, chat)
+    else:
+        assert tokenizer.decode(encoded(tokenizer, chat)[0]).count("think>") == 2
+
+
+def test_the_number_of_an_answer_is_no_mark(tokenizer):
+    tokenizer.chat_template = TEMPLATES["plain"]
+    tokens, is_learnt = encoded(tokenizer, Chat([ASK, ANSWER | {"id": 1, "turn": 0, "parent_id": "0"}], "a"))
+    assert tokenizer.decode(tokens[is_learnt]) == "At noon.<e>"
+
+
+def test_a_conversation_is_tokenized_once_and_no_part_is_rendered_twice(tokenizer, monkeypatch):
+    tokenizer.chat_template, texts, renderings = TEMPLATES["plain"], [], []
+    encoder = ChatEncoder(tokenizer, [0], len(tokenizer), 9000)
+    call, render = type(tokenizer).__call__, type(tokenizer).apply_chat_template
+
+    def calling(self, text, **options):
+        texts.append(text)
+        return call(self, text, **options)
+
+    def rendering(*given, **options):
+        renderings.append(render(*given, **options))
+        return renderings[-1]
+
+    monkeypatch.setattr(type(tokenizer), "__call__", calling)
+    monkeypatch.setattr(type(tokenizer), "apply_chat_template", rendering)
+    chat = Chat([say("user", "When? " * 500), ANSWER, ASK, ANSWER], "line 1")
+    assert len(list(encoder.tokenize([Passage(chat, ends_document=True)], Source()))) == 1
+    assert sum(map(len, texts)) < 3200 and len(renderings) == len(set(renderings))
 
 
 @pytest.mark.parametrize("has_template", [False, True])

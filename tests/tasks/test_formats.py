@@ -26,6 +26,8 @@ def calling(name, **arguments):
 
 RECORDS = {
     "text": [{"text": 'One, "two"\nthree', "id": 1}, {"text": "[1, 2]", "id": 2}],
+    "lists as text": [{"content": "[1, 2]"}, {"content": "[3, 4] and more"}],
+    "numbers beside answers": [{"question": "Q", "answer": "A", "num_constraints": 0, "train_id": 0}],
     "numbers as answers": [{"question": "Depth?", "answer": 3.8}, {"question": "Width?", "answer": 0.1}],
     "tokens": [{"input_ids": [5, 6, 700]}, {"input_ids": [8]}],
     "long tokens": [{"input_ids": list(range(2000))}],

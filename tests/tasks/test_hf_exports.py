@@ -149,7 +149,18 @@ def test_a_base_that_is_not_the_newest_is_exported_with_its_adapter(founder, sto
     torch.testing.assert_close(AutoModelForCausalLM.from_pretrained(out)(TOKENS).logits, scores)
 
 
-def test_so_is_one_that_would_not_stop_where_its_configuration_says(founder, chats, tmp_path, publish):
+def test_a_run_keeps_its_shards_when_a_newer_base_is_published(founder, story, publish):
+    options = {"model": "somebody/base", "revision": "1" * 40, "context": 16, "lora": {}}
+    publish(llama(1), "1" * 40)
+    earlier = founder.prepare("hf", story, **options)
+    publish(llama(2), "2" * 40)
+    later = founder.prepare("hf", story, **options)
+    assert later != earlier
+    for spec in earlier, later:
+        assert prepare_task("hf", options, [story], founder.folder, 1, earlier=spec) == spec
+
+
+def test_a_base_that_would_not_stop_in_time_is_exported_whole(founder, chats, tmp_path, publish):
     (model := llama(eos_token_id=[END, TURN])).generation_config.eos_token_id = END
     publish(model, "1" * 40)
     task = founder.task("hf", chats, model="somebody/base", context=16, lora={})

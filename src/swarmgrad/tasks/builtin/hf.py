@@ -15,7 +15,6 @@ from msgspec import Struct, structs
 from swarmgrad.errors import UserError
 from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.tasks.base import Task
-from swarmgrad.tasks.builtin.hf_files import PROCESSORS
 from swarmgrad.tasks.builtin.hf_options import PLACES, HfOptions, lora_in_own_names
 from swarmgrad.tasks.builtin.hf_shards import Manifest
 from swarmgrad.tasks.data.corpus import CONVERSATIONS, HELD_OUT_ONE_IN, check_length, cut_corpus
@@ -92,13 +91,11 @@ def _check_places(options: HfOptions) -> None:
             raise UserError(f"the {key} folder {name!r} does not exist: check the path")
 
 
-def _processors(data: Source) -> Iterable[str]:
-    """A run that was founded without these files gets none, since its peers may not know them."""
+def _earlier_manifest(data: Source) -> Manifest | None:
     if data.earlier_shard:
         with suppress(OSError, UserError):
-            known = decode_shard(data.earlier_shard.read_bytes(), Manifest).file_bytes
-            return [name for name in PROCESSORS if name in known]
-    return PROCESSORS
+            return decode_shard(data.earlier_shard.read_bytes(), Manifest)
+    return None
 
 
 def _label(name: str) -> str:
@@ -121,7 +118,7 @@ def _prepare(given: dict[str, Any], data: Source, seed: int) -> tuple[Struct, It
     from swarmgrad.tasks.builtin.hf_source import Pretrained
 
     source = Pretrained(
-        options, seed, read_passages(Source(data.files, data.named), field), _processors(data)
+        options, seed, read_passages(Source(data.files, data.named), field), _earlier_manifest(data)
     )
     data.notes.update(source.notes)
 

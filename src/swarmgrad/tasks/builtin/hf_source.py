@@ -63,11 +63,11 @@ class Pretrained:
         options: HfOptions,
         seed: int = 0,
         sample: Iterable[Passage] = (),
-        processors: Iterable[str] = PROCESSORS,
+        earlier: Manifest | None = None,
     ) -> None:
         """`sample` is the beginning of the data, which shows whether the model will learn to end a turn.
 
-        `processors` are the files to take along if the model also reads images or sound.
+        `earlier` is the manifest of the run that is continued, which stays the same if the model does.
         """
         logging.disable_progress_bar()  # type: ignore[no-untyped-call]
         # What it would warn of is either refused below or harmless.
@@ -93,6 +93,8 @@ class Pretrained:
         own_stops = as_list(self._model.generation_config.eos_token_id)
         is_composite = self._model.config.get_text_config() is not self._model.config
         has_processors = is_composite and not isinstance(options.config, dict)
+        # A run that was founded without these files gets none, since its peers may not know them.
+        processors = [name for name in PROCESSORS if not earlier or name in earlier.file_bytes]
         self._files = self._save_files(_fetched(label, wanted, processors) if has_processors else {})
         keep_weights_still(self._model)
         try:
@@ -116,7 +118,7 @@ class Pretrained:
         taught = self._stops[:1] if self._turn is None else [self._turn]
         self._needs_whole = bool(options.lora and self.revision) and (
             not set(taught) <= set(own_stops)
-            or bool(wanted and self.revision != _commit(options.model, None))
+            or (earlier.needs_whole is True if earlier else not self._is_newest())
         )
         if options.context > (limit := longest_context(self._model) or options.context):
             raise UserError(f"{label!r} reads at most {limit} tokens: lower the task's `context`")
@@ -136,6 +138,9 @@ class Pretrained:
             head = self._model.get_output_embeddings()
             self._trains_head = head is None or head.weight.requires_grad or options.config is not None
         self.token_type: TokenType = "<u2" if self._vocabulary <= 1 << 16 else "<u4"
+
+    def _is_newest(self) -> bool:
+        return not self._options.revision or self.revision == _commit(self._options.model, None)
 
     @property
     def outline(self) -> dict[str, Any]:

@@ -4,6 +4,7 @@ Two things hold for each, or it is refused. Each piece of an answer is learnt, a
 And the tokens before the last answer are those with which the model will be asked for it.
 """
 
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -15,8 +16,8 @@ from swarmgrad.errors import UserError
 from swarmgrad.tasks.data.corpus import padded
 from swarmgrad.tasks.data.documents import Passage, check_tokens
 from swarmgrad.tasks.data.messages import ROLES, Chat, Message, counts
-from swarmgrad.tasks.data.seams import Tokenized, beginning_as_asked, tokenized
-from swarmgrad.tasks.data.spans import Rendering, Spans, laid_out, untraceable
+from swarmgrad.tasks.data.seams import Tokenized, beginning_as_asked, dividers_of, tokenized
+from swarmgrad.tasks.data.spans import Rendering, Spans, laid_out, refuse_second_thoughts, untraceable
 from swarmgrad.tasks.data.spreading import spread
 from swarmgrad.tasks.data.templates import TEMPLATE_ERRORS, Fitted, Template, unread
 from swarmgrad.tasks.data.tokenizing import MIXED, Frame
@@ -36,6 +37,9 @@ class ChatEncoder:
         self._template, self._frame = Template(tokenizer), Frame.of(tokenizer, stops, vocabulary)
         self._stop_texts = [text for stop in stops if stop < len(tokenizer) and (text := self._spelt(stop))]
         self._specials = tuple(str(each) for each in tokenizer.added_tokens_decoder.values() if each.special)
+        self._dividers = dividers_of(tokenizer)
+        spellings = (self._spelt(stop) or tokenizer.decode([stop]) for stop in stops if stop < len(tokenizer))
+        self._any_stop = re.compile("|".join(map(re.escape, filter(None, spellings))) or "(?!)")
 
     def tokenize(self, passages: Iterable[Passage], source: Source) -> Iterator[bytes]:
         """One window for each conversation. `source` gets an account of all that is left out."""
@@ -129,6 +133,7 @@ class ChatEncoder:
 
     def _with_template(self, chat: Chat) -> _Encoded:
         text, spans, notes = laid_out(self._template, chat)
+        refuse_second_thoughts(chat, text, spans)
         found, seams = self._as_asked(text, max(spans.values(), default=(0, 0))[0], chat)
         masked, is_open = self._masked(chat, spans, found)
         return _Encoded(
@@ -136,15 +141,19 @@ class ChatEncoder:
         )
 
     def _check_pieces(self, fitted: Fitted) -> None:
-        """Encodes the conversation again with its marks, and sees which of them are learnt."""
+        """Lays the conversation out again with its marks, and sees which of them are learnt."""
         chat = fitted.marked
         text, spans, _ = laid_out(self._template, chat)
-        found = self._tokens_of(text)
-        masked, _ = self._masked(chat, spans, found)
+        learnt = []
+        for number, (start, stop) in spans.items():
+            endings = [found.end() for found in self._any_stop.finditer(text, start, stop)]
+            learnt.append(
+                range(start, min(endings[self._inner_stops(chat.messages[number]) :], default=stop))
+            )
         for mark, owner in fitted.owners.items():
-            if mark not in text:
+            if (place := text.find(mark)) < 0:
                 raise untraceable(chat)
-            is_learnt = masked[np.searchsorted(found.ends, text.index(mark) + len(mark))] >= 0
+            is_learnt = any(place in each for each in learnt)
             if owner in spans and not is_learnt:
                 raise UserError(
                     f"the chat template puts part of message {owner + 1} in {chat.place} where the model "
@@ -178,7 +187,7 @@ class ChatEncoder:
     def _as_asked(self, text: str, start: int, chat: Chat) -> tuple[Tokenized, list[Note]]:
         """The tokens of `text`. They begin with those that its first `start` characters have alone."""
         whole = self._tokens_of(text)
-        if (found := beginning_as_asked(self._tokenizer, whole, text[:start])) is None:
+        if (found := beginning_as_asked(self._tokenizer, self._dividers, whole, text[:start])) is None:
             raise UserError(
                 f"the tokenizer cannot part the prompt in {chat.place} from its answer: "
                 "end the prompt with a whole word, and begin the answer with a blank"

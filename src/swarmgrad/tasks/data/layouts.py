@@ -18,7 +18,7 @@ PROMPTS = "instruction", "prompt", "question", "query", "problem"
 INPUTS = "context", "input"
 """What a prompt refers to. Most records may lack these."""
 ANSWERS = "completion", "output", "response", "answer", "solution"
-SWITCH_NAME = re.compile(r"mask|train|loss|weight", re.IGNORECASE)
+SWITCH_NAME = re.compile(r"mask|(?<!cons)train|(?<!g)loss|weight", re.IGNORECASE)
 """Part of the name of a field that may say which of a record's answers are to be learnt."""
 
 

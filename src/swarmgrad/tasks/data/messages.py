@@ -22,6 +22,7 @@ _OTHER_NAMES = {
 }
 _TEXT_PARTS, _REASONING_PARTS = ("text", "input_text", "output_text"), ("thinking", "reasoning")
 _GEMINI_CALLS, _GEMINI_RESULTS = ("functionCall", "function_call"), ("functionResponse", "function_response")
+_NUMBERINGS = "id", "idx", "index", "turn"
 _SWITCHES = "train", "training", "loss"
 """Other trainers leave an answer out of the loss if one of these is false."""
 
@@ -109,12 +110,18 @@ def answers_of(chat: Chat) -> list[int]:
     return [number for number, message in enumerate(chat.messages) if number and counts(message, chat)]
 
 
-def is_switch(value: object) -> bool:
+def is_switch(key: str, value: object) -> bool:
     """Whether this could say if something is to be learnt. Each trainer has its own name for such a key."""
+    if (key in _NUMBERINGS or key.endswith("_id")) and str(value).isdecimal():
+        return False
+    return _is_on_or_off(value)
+
+
+def _is_on_or_off(value: object) -> bool:
     if isinstance(value, dict):
-        return any(isinstance(item, bool | dict) and is_switch(item) for item in value.values())
+        return any(isinstance(item, bool | dict) and _is_on_or_off(item) for item in value.values())
     if isinstance(value, list):
-        return bool(value) and all(map(is_switch, value))
+        return bool(value) and all(map(_is_on_or_off, value))
     return str(value).lower() in ("true", "false", "0", "1", "0.0", "1.0")
 
 
@@ -133,7 +140,7 @@ def _has_parts(content: object) -> bool:
 def _refuse_switches(parts: list[Any], place: str) -> None:
     for part in parts:
         for key in part if isinstance(part, dict) else ():
-            if key not in ("thought", "text", part.get("type")) and is_switch(part[key]):
+            if key not in ("thought", "text", part.get("type")) and is_switch(key, part[key]):
                 raise unknown_switch(key, "a part of an answer", place)
 
 

@@ -106,7 +106,8 @@ class _Reader:
         self._adds_prompt = isinstance(field, str) and bool(layout.prompt)
         self._quoted = False if layout.main == "text" else None
         """Whether the main field's strings hold conversations. The first with content decides."""
-        self._printed = False if layout.main == "text" or layout.prompt else layout.main == TOKENS or None
+        is_text = layout.main in ("text", "content") or layout.prompt
+        self._printed = False if is_text else layout.main == TOKENS or None
         """Likewise, whether they hold tokens."""
         self._left_out = set(source.remarks.get(UNREAD_FIELDS, ()))
         self._place, self._unread = "", dict[str, Any]()
@@ -246,7 +247,7 @@ class _Reader:
             # A whole record that is switched on is learnt anyway.
             is_on = "mask" not in name.lower() and str(self._unread[name]).lower() in ("true", "1", "1.0")
             is_for_tokens = name in BESIDE_TOKENS and self._unread.get(TOKENS) is not None
-            if not (is_on or is_for_tokens) and is_switch(decoded(self._unread[name])):
+            if not (is_on or is_for_tokens) and is_switch(name, decoded(self._unread[name])):
                 raise unknown_switch(name, "the record", self._place)
         for name in SYSTEMS:
             if isinstance(given := self._unread.get(name), dict) and "parts" in given:  # As Gemini has it.

@@ -61,6 +61,22 @@ def _closing(opening: str, answer: str, chat: Chat) -> str:
     )
 
 
+def refuse_second_thoughts(chat: Chat, text: str, spans: Spans) -> None:
+    """Some templates write a thought of their own, and take one in an answer's `content` for its text."""
+    for number, (start, stop) in spans.items():
+        content = chat.messages[number].get("content")
+        if not (isinstance(content, str) and content.lstrip().startswith(THOUGHT)):
+            continue
+        if (at := text.find(content.strip(), start, stop)) >= 0 and text[:at].rstrip().endswith(
+            END_OF_THOUGHT
+        ):
+            raise UserError(
+                f"the chat template closes a thought before the {THOUGHT} of message {number + 1} in "
+                f"{chat.place}, so the model would reason in its answer: move the reasoning from `content` "
+                "to `reasoning_content`, and do not switch reasoning off"
+            )
+
+
 class Rendering:
     """A whole conversation, or the prompt for one of its messages."""
 

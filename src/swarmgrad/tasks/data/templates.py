@@ -65,17 +65,23 @@ class Template:
         self._arguments = inspect.signature(tokenizer.apply_chat_template).parameters.keys() - {"documents"}
         # transformers passes a template no function but its own.
         vars(chat_template_utils)["datetime"] = _StoppedClock
+        self._rendered: dict[tuple[int, int, bool], tuple[Chat, str]] = {}
+        """Since the last `fit`. Each text keeps its conversation alive, so that no other gets its `id`."""
 
     def render(self, chat: Chat, count: int | None = None, *, prompt: bool = False) -> str:
         """The first `count` messages, and with `prompt` what the template writes before an answer."""
-        given = [{key: x for key, x in item.items() if x is not None} for item in chat.messages[:count]]
-        text = self._tokenizer.apply_chat_template(
-            given, chat.tools, tokenize=False, add_generation_prompt=prompt, **chat.settings or {}
-        )
-        return str(text)
+        messages = chat.messages[:count]
+        if (asked := (id(chat), len(messages), prompt)) not in self._rendered:
+            given = [{key: x for key, x in item.items() if x is not None} for item in messages]
+            text = self._tokenizer.apply_chat_template(
+                given, chat.tools, tokenize=False, add_generation_prompt=prompt, **chat.settings or {}
+            )
+            self._rendered[asked] = chat, str(text)
+        return self._rendered[asked][1]
 
     def fit(self, chat: Chat) -> Fitted:
         """The conversation in the first form that the template renders whole, and what to say about it."""
+        self._rendered.clear()
         if reserved := self._arguments & (chat.settings or {}).keys():
             raise UserError(
                 f"{SETTINGS!r} in {chat.place} has {min(reserved)!r}, which is no variable: remove it"
@@ -128,7 +134,8 @@ def unread(chat: Chat, template: str = "") -> list[str]:
     for message in chat.messages:
         for key in message:
             if key not in _KNOWN_KEYS and not _reads_key(template, key):
-                if message["role"] == "assistant" and message.get("weight") != 0 and is_switch(message[key]):
+                is_learnt = message["role"] == "assistant" and message.get("weight") != 0
+                if is_learnt and is_switch(key, message[key]):
                     raise unknown_switch(key, "an answer", chat.place)
                 found.append(key)
     return found
