@@ -9,11 +9,16 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from swarmgrad import protocol
+from swarmgrad.lab.attacks.base import Unprovable
 from swarmgrad.lab.attacks.skirmish import Skirmish
 from swarmgrad.lab.watched import WatchedSwarm
+from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.line_speed import LineSpeed
 from swarmgrad.protocol.pace import SLOW_SECONDS_PER_BYTE, SPREAD, Pace
+from swarmgrad.protocol.rules import neighbours
 from swarmgrad.protocol.types.commits import Proposal
+from swarmgrad.protocol.types.net_messages import Want
+from swarmgrad.protocol.types.training_messages import Offer, Part, Take
 
 WHOLE_SWARM = {
     "'step'",
@@ -102,3 +107,53 @@ def test_an_outage_in_the_first_block_after_a_restart_does_not_become_the_usual_
     for _ in range(4):
         height = swarm.view.height
         swarm.expect(lambda height=height: swarm.view.height > height, 20)
+
+
+class Ambush(Unprovable):
+    """Keeps the slices from one neighbour after another, and is silent when those then fetch them."""
+
+    by_all: bool = True
+    """Or else one liar keeps the slices, and the others are only silent."""
+
+    def victim(self, number):
+        victims = sorted(set(self.victims) & neighbours.at(self.ctx.view, self.ctx.me))
+        is_mine = victims and number % 2 and (self.by_all or self.ctx.me == min(self.allies))
+        return victims[number // 6 % len(victims)] if is_mine else None
+
+    def on_height(self):
+        if (attempt := self.attempt) and (victim := self.victim(attempt.number)) is not None:
+            self.send([victim], Offer(attempt.number, tuple(map(Part, range(attempt.columns))), 0, 0))
+
+    def hears(self, received):
+        take = received.message
+        if isinstance(take, Take) and received.sender == self.victim(take.try_number):
+            return not take.parts[0].is_slice
+        return not isinstance(take, Want)
+
+
+@pytest.mark.parametrize(("peers", "by_all"), [(7, True), (14, False)])
+def test_liars_that_keep_the_slices_from_a_member_do_not_make_it_miss_its_next_job(peers, by_all):
+    for seed in range(2):
+        skirmish = Skirmish(
+            f"{__name__}:Ambush",
+            peers,
+            40,
+            seed,
+            settings={"by_all": by_all},
+            gradient_seconds=0.1,
+            floats=99999,
+        )
+        assert not skirmish.run().checker.view.state.workers.scores.keys() - skirmish.attackers
+
+
+def test_liars_that_speak_first_after_a_block_do_not_draw_all_requests_for_its_slices():
+    swarm = WatchedSwarm(14, floats=3000)
+    swarm.advance(3)
+    peer, asked = swarm.hosts[0].peer, swarm.sent(Want)
+    ctx, liars = peer.ctx, {12, 13}
+    ctx.heard = {other: ctx.view.opened - (other not in liars) for other in ctx.links}
+    for number in range(12):
+        peer.network.fetcher.get(bytes([number]) * 32, 100, ctx.forever, print, bulk=True)
+    swarm.feed(swarm.hosts[0], fx.Tick())
+    sources = [send.to[0] for _, send, _ in asked]
+    assert len(sources) == 12 and sum(source in liars for source in sources) < 6

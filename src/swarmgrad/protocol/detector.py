@@ -14,6 +14,8 @@ TIMEOUT_POINTS, MOST_POINTS = 2, 6
 class FailureDetector:
     def __init__(self) -> None:
         self._silence: dict[tuple[PeerId, str], int] = {}
+        self.owing: Collection[PeerId] = ()
+        """Those that still owed me slices as the last try ended, which can come before any timeout."""
 
     def timed_out(self, peer: PeerId, request: str) -> None:
         self._silence[peer, request] = min(self.silence(peer, request) + TIMEOUT_POINTS, MOST_POINTS)

@@ -216,6 +216,11 @@ class Intake:
         if (order := self._orders.pop(part, None)) and order.source != sender:
             stage.send([order.source], Drop(stage.number, (part,)))
 
+    def end(self) -> None:
+        """Whoever has kept a slice from me must not also hold up my fetch of it, and so my next job."""
+        owing = {order.source for part, order in self._orders.items() if part.is_slice}
+        self._stage.ctx.detector.owing = owing
+
     def on_link(self, peer: PeerId) -> None:
         """What I had ordered from it may be lost, and it will offer everything again."""
         lost = [part for part, order in self._orders.items() if order.source == peer]
