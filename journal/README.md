@@ -86,6 +86,7 @@ Receivers order each part from whoever can deliver it first. Members behind NAT 
 | [Collectors without hubs](hubs.md) | How do votes travel among thousands of members, when most relays may be hostile? | yes |
 | [Behind NAT](behind-nat.md) | What power do members with open ports have, and what limits it? | in part |
 | [Budgets](budgets.md) | What may a peer keep, pass on and look up for others, and does that fit 270 liars? | yes |
+| [Floods on real swarms](floods-on-real-swarms.md) | How many steps do 7 and 44 real peers keep under the attacks on budgets and orders? | in part |
 | [Hole punching](punching.md) | How do peers behind NAT carry their share, and what of pairs that cannot link? | in part |
 | [Addresses and guests](addresses-and-guests.md) | When is an address believed, and whom does a peer serve? | yes |
 | [Link layer](link-layer.md) | Where does the CPU go, and how do votes pass tensors? | yes |

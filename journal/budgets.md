@@ -17,11 +17,12 @@ A sender is charged before anything is kept, passed on or done for it. Each budg
 | Early messages, for a height, a try and a plan | `Keep`, encoded | 16 MB each |
 | Digests of the requests that a leader has read | `Keep` | 8 MB |
 | Letters that await a receipt | `Keep` | 32 MB and four gradients |
-| Relayed statements and letters, ahead of the step | `Flow` | 3/16 of the uplink for all liars, or 0.7 MB/s if that is more |
+| Relayed statements and letters, ahead of the step | `Flow` | 3/16 of the uplink for all liars, or 0.5 MB/s for one liar while its rate is unknown |
 | The same behind the step, and blocks that a peer has had before | `Flow` | as much again |
 | Relayed blobs, along with the step's | for each try | two gradients, and two inputs for each sender |
 | Queued in the background, and ahead of all else | `node/net/crowd.py` | 256 MB and four blobs, and 128 MB |
 | Unread on links that the peer has not asked for | `node/net/crowd.py` | 64 MB and four blobs |
+| Reading what neighbours pass on | `node/net/crowd.py` | a reserve for each author on each link, and a fifth of a processor |
 | Searches for signed states, and comparisons of ledgers | `Errands` | a fifth of one thread each |
 
 A `Keep` that is full drops the oldest item of its fullest account. A `Flow` gives each account a reserve, and has a common allowance on top. The reserves are sized so that those of the liars add up to the common allowance. Honest members together may therefore use about seven times as much.
@@ -69,8 +70,8 @@ These are single runs of seven real peers, one of which lies.
 | The same blobs to the only open port | 20 Mbit/s, unknown to the peer | 57% |
 | Parcels of 20 kB to the only open port | 20 Mbit/s, unknown to the peer | 44% |
 
-A peer that does not know its uplink's rate cannot keep the background out of the kernel's queue. In the last two rows the lines had no delay, and the gauge watches only distant links.
+A peer that does not know its uplink's rate cannot keep the background out of the kernel's queue. In the last two rows the lines had no delay, and the gauge watches only distant links. The common allowance for that case has since been halved. In one later pair of runs like the last row, that raised the share from 70% to 93%. [Another entry](floods-on-real-swarms.md) has larger swarms.
 
 ## What remains
 
-Tallies are bounded by counts and not by bytes. By arithmetic, 270 liars can make a leader hold about 160 MB of sums on true messages until its next block, and a crew about 45 MB of shares until its next try.
+Tallies are bounded by counts and not by bytes. A sum from each of 270 liars for every group took 35 MB for one message while its voters were a set. As bits it takes under 6 MB, so a leader holds at most about 30 MB until its next block. By arithmetic, a crew can be made to hold about 45 MB of shares until its next try.

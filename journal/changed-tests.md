@@ -918,3 +918,14 @@ In `test_local.py`, the test of machines that share nothing now makes one of its
 | `test_odd_fields.py`, an odd commit or block | A variant of a block is now measured with the true certificate. When a step and its block had the same signers, the variant padded both, and the branch for blocks never checks the certificate. Variants of the certificate still go through `accept` |
 | `test_second_certificates.py`, `test_round_changes.py`, `trainers.py` | The forgers are no plain set any more. The demands are unchanged |
 | `test_restores.py`, three tests of retired folders | The original must now exit with an error, where it had to wait |
+
+A second reader found the changes to `test_odd_fields.py` and for the list of forgers as strict as before.
+
+## Budgets
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_attacks_on_costs.py`, ballast | It reads the new store of early messages, and counts those of over 64 kB | As strict for this attack, whose blocks are far larger, says a second reader |
+| `test_wire.py` | A field has a new name | As strict, says a second reader |
+| `test_attacks.py` | The new attack `flicker` is left out, since it acts only without crews | No earlier case is lost, says a second reader |
+| `test_floods_of_members.py`, junk mail | A relay may send a third of a home line, where it was half | Only the bound is lower. No second reader has seen it |

@@ -1,21 +1,27 @@
 """The budgets fit a peer of the largest swarm, in which 270 members take all that they can."""
 
+import tracemalloc
 from collections import Counter
+from itertools import product
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from swarmgrad.errors import Invalid
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.pool import SPARE_SUMS, Pool
 from swarmgrad.protocol.core_jobs import ReadCommits
+from swarmgrad.protocol.forgers import Forgers
 from swarmgrad.protocol.net.early import MAX_DISTANT_BYTES, TOTAL_BYTES, Early
 from swarmgrad.protocol.net.relayed import Relayed
 from swarmgrad.protocol.net.routes import GROUPS
 from swarmgrad.protocol.tally import Tally
 from swarmgrad.protocol.training.shares import DISSENTS_PER_SIGNER, ShareCollector
 from swarmgrad.protocol.types.entries import Result
-from swarmgrad.protocol.types.net_messages import Meet
+from swarmgrad.protocol.types.messages import WantPetition
+from swarmgrad.protocol.types.net_messages import Batch, Letter, Meet, Parcel, Routed
 from swarmgrad.protocol.types.records import Signed, encode
 from swarmgrad.protocol.types.sync_messages import Commits, Compare, Rival, Status
 from swarmgrad.protocol.types.training_messages import SliceShare
@@ -135,3 +141,44 @@ def test_comparisons_of_ledgers_take_turns_at_the_disk():
             swarm.feed(host, fx.Received(asker, Compare(0, 4, bytes(32))))
         swarm.wait(0.01)
     assert 0 < len(reads) * 0.001 < 1 / 4 and {read.most for read in reads} == {1}
+
+
+def test_the_sums_that_liars_leave_with_a_leader_take_little_memory():
+    view = SimpleNamespace(verifier=SimpleNamespace(bls_combine=lambda _: b"sum"))
+    tally = Tally(SimpleNamespace(view=view, forgers=Forgers(), now=0), b"true", 0, lambda _: False)
+    tracemalloc.start()
+    for liar in LIARS:
+        for group in range(GROUPS):
+            tally.add(liar, bytes(48), frozenset(range(group, MEMBERS, GROUPS)))
+    held, _ = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert len(tally.voters) == MEMBERS and held < 6e6
+
+
+def test_a_relay_passes_on_nothing_that_its_receiver_would_bill_to_an_innocent_member():
+    swarm, host = at_rest(4)
+    true = swarm.hosts[2].peer.ctx.sign(WantPetition(1, bytes(32)))
+    passed = swarm.sent(WantPetition)
+    swarm.feed(host, fx.Received(3, Routed(1, replace(true, signature=bytes(64)))))
+    assert not passed
+    swarm.feed(host, fx.Received(3, Routed(1, true)))
+    assert len(passed) == 1
+
+
+def test_a_letter_cannot_hold_a_batch_which_takes_far_longer_to_read_than_its_bytes():
+    swarm, host = at_rest(4)
+    liar, courier = swarm.hosts[3].peer.ctx, host.peer.network._courier
+    letter = Letter(liar.view.height, 0, 0, encode(Batch((of_size(10),))), None)
+    with pytest.raises(Invalid, match="a letter for others"):
+        courier.on_parcel(1, Parcel(0, liar.sign(letter)), None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the allowance grows with the liars")
+def test_six_liars_get_under_half_of_a_home_line_whose_rate_is_unknown():
+    ctx = SimpleNamespace(now=0, view=SimpleNamespace(seated=range(44)), line_speed=SimpleNamespace(own=0))
+    relayed, junk, passed, seconds = Relayed(ctx), of_size(30_000), 0, 60
+    for ctx.now in range(seconds):
+        relayed.refill()
+        for liar, is_vital in product([*range(6)] * 10, (False, True)):
+            passed += len(junk.body) * bool(relayed.lane(liar, junk, is_vital=is_vital))
+    assert passed < 2.5e6 * seconds / 2

@@ -24,7 +24,7 @@ UPLINK = 2.5e6
 
 @pytest.mark.parametrize("is_known", [True, False])
 @pytest.mark.parametrize("size", [1000, 30_000, 100_000])
-def test_junk_mail_leaves_a_relay_over_half_of_a_home_line(size, is_known):
+def test_junk_mail_leaves_a_relay_two_thirds_of_a_home_line(size, is_known):
     skirmish = Skirmish("junk-mail", 7, 12, settings={"size": size, "per_second": 50}, gradient_seconds=0.5)
     simulation, sent = skirmish.simulation, Counter()
     if is_known:
@@ -37,7 +37,7 @@ def test_junk_mail_leaves_a_relay_over_half_of_a_home_line(size, is_known):
     simulation.observers.append(count)
     skirmish.run()
     assert simulation.now > 9
-    assert sent.total() < UPLINK * (simulation.now - 5) / 2
+    assert sent.total() < UPLINK * (simulation.now - 5) / 3
 
 
 def test_stuffing_is_not_kept_although_no_block_comes():

@@ -1,6 +1,8 @@
 """Turning BLS votes on one message into a certificate."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from functools import reduce
+from operator import or_
 from typing import NamedTuple
 
 from swarmgrad.protocol.core import Core
@@ -14,8 +16,14 @@ class _Part(NamedTuple):
     """One vote or a sum of several. Its author answers for it."""
 
     author: PeerId
-    voters: frozenset[PeerId]
+    bits: int
+    """One for each of its voters. A liar may leave a sum for every group, and sets of them would be large."""
     signature: bytes
+
+
+def _voters_in(parts: Iterable[_Part]) -> list[PeerId]:
+    bits = reduce(or_, (part.bits for part in parts), 0)
+    return bitmap.unpack(bits.to_bytes(bits.bit_length() // 8 + 1, "little"))
 
 
 def _slot(author: PeerId, summed: frozenset[PeerId]) -> tuple[PeerId, int | None]:
@@ -36,7 +44,7 @@ class Tally:
     def wants(self, author: PeerId, summed: frozenset[PeerId] = frozenset()) -> bool:
         """Whether the author's vote, or else its sum of these voters' votes, would be news."""
         known = self._parts.get(_slot(author, summed))
-        news = known is None or len(summed) > len(known.voters)
+        news = known is None or len(summed) > known.bits.bit_count()
         return news and not self.certificate and not self._ctx.forgers.is_ignored(author, self._ctx.now)
 
     def add(
@@ -45,14 +53,15 @@ class Tally:
         """The certificate, if this part completes it. The caller has authenticated the author."""
         if not self.wants(author, summed):
             return None
-        ctx, part = self._ctx, _Part(author, summed or frozenset([author]), signature)
+        voters = summed or frozenset([author])
+        ctx, part = self._ctx, _Part(author, sum(1 << voter for voter in voters), signature)
         # Parsing each signature as it comes keeps that work off the critical path of the last one.
         is_doubted = ctx.forgers.is_doubted(author, ctx.now)
         if not (self._combine([part]) if is_doubted else ctx.view.verifier.bls_combine([signature])):
             self._blame(author)
             return None
         self._parts[_slot(author, summed)] = part
-        self.voters |= part.voters
+        self.voters |= voters
         self.certificate = self._certify(self._enough)
         return self.certificate
 
@@ -62,13 +71,13 @@ class Tally:
 
     def _certify(self, enough: Callable[[set[PeerId]], bool]) -> Certificate | None:
         while enough(self.voters):
-            parts, covered = list[_Part](), set[PeerId]()
+            parts, bits = list[_Part](), 0
             # A vote may count only once, so parts that overlap a larger one are left out.
-            for part in sorted(self._parts.values(), key=lambda part: (-len(part.voters), part.author)):
-                if covered.isdisjoint(part.voters):
+            for part in sorted(self._parts.values(), key=lambda part: (-part.bits.bit_count(), part.author)):
+                if not bits & part.bits:
                     parts.append(part)
-                    covered |= part.voters
-            if not enough(covered):
+                    bits |= part.bits
+            if not enough(covered := set(_voters_in(parts))):
                 break
             if combined := self._combine(parts):
                 return Certificate(self._round, bitmap.pack(covered), combined)
@@ -78,11 +87,11 @@ class Tally:
             for forger in sorted(forgers):
                 self._blame(forger)
             self._parts = {key: part for key, part in self._parts.items() if part.author not in forgers}
-            self.voters = set[PeerId]().union(*(part.voters for part in self._parts.values()))
+            self.voters = set(_voters_in(self._parts.values()))
         return None
 
     def _combine(self, parts: list[_Part]) -> bytes | None:
-        view, voters = self._ctx.view, [voter for part in parts for voter in part.voters]
+        view, voters = self._ctx.view, _voters_in(parts)
         combined = view.verifier.bls_combine([part.signature for part in parts])
         return (
             combined if combined and view.certificates.verify_bls(voters, self._message, combined) else None

@@ -7,7 +7,8 @@ from swarmgrad.protocol.types import sync_messages as sync
 from swarmgrad.protocol.types import training_messages as training
 from swarmgrad.protocol.types.commits import Certified, Proposal, Vote
 from swarmgrad.protocol.types.messages import GivePetition, Submission, Submit, WantPetition
-from swarmgrad.protocol.types.records import Signed, parse
+from swarmgrad.protocol.types.records import Record, Signed, parse
+from swarmgrad.protocol.types.run import PeerId
 
 Message = (
     Signed | Certified | Submit | training.Message
@@ -41,6 +42,12 @@ _SENT: msgpack.Decoder[Sent] = msgpack.Decoder(Sent)
 
 def read_sent(signed: Signed) -> Sent:
     return parse(_SENT, signed.body)
+
+
+def author_of(message: Record) -> PeerId | None:
+    """The member that a statement or a letter names as its signer, whoever has brought it."""
+    signed = message.signed if isinstance(message, net.Routed | net.Parcel) else message
+    return signed.signer if isinstance(signed, Signed) else None
 
 
 def decode_message(data: bytes) -> Message:

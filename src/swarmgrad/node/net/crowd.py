@@ -3,6 +3,7 @@
 A neighbour is wanted. A caller is still being greeted. A visitor is neither of those, nor a member.
 """
 
+import time
 from collections.abc import Callable, Mapping
 
 from swarmgrad.node.net.frames import Farewell, Lane
@@ -24,6 +25,8 @@ a pass each have the visitors' share."""
 NEIGHBOURS_SHARE, BUSY_NEIGHBOURS_SHARE = 0.5, 0.25
 """The first is split evenly among all neighbours, and the second among those that need more."""
 NEIGHBOUR_BURST_S = 4.0
+AUTHORS_SHARE = 0.2
+"""Of the neighbours' time, for all that they pass on beyond the reserves of its authors."""
 
 _SERVING_S_PER_BYTE = 2e-9
 """To read, check, encrypt and send a blob. It happens on other threads, or after the request was metered."""
@@ -46,6 +49,7 @@ class Crowd:
         self._applicant_turns, self._watcher_turns = Turnstile(VISITOR_SHARE), Turnstile(VISITOR_SHARE)
         self._member_turns = Turnstile(DISTANT_MEMBER_SHARE)
         self._neighbour_turns: dict[bytes, Turnstile] = {}
+        self._author_turns = Turnstile(AUTHORS_SHARE)
         self._neighbour_share = BUSY_NEIGHBOURS_SHARE
 
     def is_visitor(self, key: bytes) -> bool:
@@ -80,6 +84,26 @@ class Crowd:
 
     def served(self, link: Link, blob_bytes: int) -> None:
         self.turnstile(link).charge(blob_bytes * _SERVING_S_PER_BYTE)
+
+    def read_relayed(
+        self, link: Link, author: int, hostile: int, blob_bytes: int, read: Callable[[], bool]
+    ) -> None:
+        """To pause a relay would hold up its own votes, so an author that costs too much goes unread.
+
+        `read` returns whether the message was worth its time. Blobs have budgets of their own.
+        """
+        if not link.wanted:
+            # Such links share their time, so any of them could use up an honest author's reserve.
+            read()
+            return
+        turns, start = self.turnstile(link), time.thread_time()
+        is_reserved = turns.has_reserve(author)
+        if (is_reserved or (self._author_turns.admits() and not turns.is_half_spent)) and not read():
+            seconds = max(time.thread_time() - start - blob_bytes * _SERVING_S_PER_BYTE, 0)
+            if is_reserved:
+                turns.bill(author, seconds, hostile)
+            else:
+                self._author_turns.charge(seconds)
 
     def holds(self, link: Link) -> None:
         """A large message or record has begun to arrive. If there is no room, those that hold the most go."""

@@ -11,6 +11,8 @@ from swarmgrad.node.net.pacing import TIMER_S, Pace
 _EXCESS_S = 0.5
 _SETBACK = 1000
 """A link queues as if it had come later, by so many times the cost of its last record."""
+_LEAST_AUTHORS_SHARE = 0.002
+"""Of a processor. Among many liars, an even part would not pay for an honest member's letters."""
 
 
 class Turnstile:
@@ -24,6 +26,8 @@ class Turnstile:
         self._has_turn = self._scheduled = False
         self._excess_s = 0.0
         """What they have lately used beyond what `forgive` has granted."""
+        self._authors: dict[int, float] = {}
+        """When each member whose messages they have passed on will have paid for those."""
 
     @property
     def overdrawn(self) -> bool:
@@ -31,10 +35,24 @@ class Turnstile:
 
         The second alone would miss groups that fill the processor before any has reached its share.
         """
-        return self._excess_s > _EXCESS_S or self._pace.wait_s(self._burst_s) > -self._burst_s / 2
+        return self._excess_s > _EXCESS_S or self.is_half_spent
+
+    @property
+    def is_half_spent(self) -> bool:
+        return self._pace.wait_s(self._burst_s) > -self._burst_s / 2
 
     def forgive(self, seconds: float) -> None:
         self._excess_s = min(max(self._excess_s - seconds, 0), 2 * _EXCESS_S)
+        now = time.monotonic()
+        self._authors = {author: paid_at for author, paid_at in self._authors.items() if paid_at > now}
+
+    def has_reserve(self, author: int) -> bool:
+        return self._authors.get(author, 0) <= time.monotonic() + self._burst_s
+
+    def bill(self, author: int, seconds: float, hostile: int) -> None:
+        """The reserves of so many `hostile` authors together are under half of their relay's share."""
+        share = max(self._pace.per_s / (2 * (hostile + 1)), _LEAST_AUTHORS_SHARE)
+        self._authors[author] = max(self._authors.get(author, 0), time.monotonic()) + seconds / share
 
     def set_share(self, share: float) -> None:
         self._pace.per_s = share

@@ -19,7 +19,16 @@ from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routes import relays_are_idle
 from swarmgrad.protocol.net.routing import Router
 from swarmgrad.protocol.net.sources import Sources
-from swarmgrad.protocol.types.net_messages import Letter, Meet, Parcel, Receipt, Returned, read_letter
+from swarmgrad.protocol.types.net_messages import (
+    Batch,
+    Letter,
+    Meet,
+    Parcel,
+    Receipt,
+    Returned,
+    Routed,
+    read_letter,
+)
 from swarmgrad.protocol.types.records import Record, encode, require
 from swarmgrad.protocol.types.run import PeerId
 
@@ -165,7 +174,7 @@ class Courier:
         if len(self._opened) > REMEMBERED_LETTERS:
             del self._opened[next(iter(self._opened))]
         message = wire.decode_message(content.message)
-        require(not isinstance(message, Parcel), "a parcel in a letter")
+        require(not isinstance(message, Parcel | Routed | Batch), "a letter for others, or from them")
         return message
 
     def _helps_to_catch_up(self, letter: Letter) -> bool:

@@ -15,7 +15,7 @@ ENVELOPE_BYTES = 128
 UPLINK_SHARE = 1 / 16
 """For each lane's common allowance. The liars' two reserves each come to as much again."""
 RESERVES_PER_SECOND = 1 << 10, 64 << 10
-COMMON_PER_SECOND = 16 << 10, 256 << 10
+COMMON_PER_SECOND = 16 << 10, 128 << 10
 """The bytes on the slowest uplink, and on one that has never been full. More liars raise the common bytes."""
 
 

@@ -2,7 +2,9 @@
 
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 
+from swarmgrad.errors import Invalid
 from swarmgrad.protocol import wire
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.batches import Batches
@@ -153,6 +155,8 @@ class Router:
         if routed.signed.signer == ctx.me:
             # A forgery. If I delivered it, it would look like junk of my own.
             return
+        if not (own or self._is_genuine(routed.signed)):
+            return
         if kind is Poll and routed.to in ctx.links:
             pair = routed.signed.signer, routed.to
             self._polled.setdefault(pair, deque(maxlen=RELAY_QUOTA)).append(ctx.now)
@@ -169,6 +173,13 @@ class Router:
             ctx.send([ctx.me], routed.signed)
         elif onward and ctx.seated and self.serves(routed.to):
             self._send_onward(sender, routed)
+
+    def _is_genuine(self, signed: Signed) -> bool:
+        """The receiver bills the signer. An honest sender may have passed a forgery on unread."""
+        with suppress(Invalid):
+            self._ctx.view.check_signed(signed)
+            return True
+        return False
 
     def spread(self, origin: PeerId, message: Record, *, vital: bool = False) -> None:
         """Do my part in a broadcast that I have checked, wherever I got it from.
