@@ -7,6 +7,8 @@ A limit has an argument that no fix is possible.
 ## Open
 
 - [Several liars can have a relay pass on megabytes a second](many-liars-fill-an-untimed-uplink.md)
+- [A successor that cuts the same files anew takes all epochs again](recut-data-repeats-epochs.md)
+- [Members at one step can get different ids from `migrate`](migrations-differ-by-cached-state.md)
 - [Calls that a table wrote as JSON can keep null arguments](formats-read-differently.md)
 - [Momentum moves a weight in the steps that give it no gradient](momentum-moves-idle-weights.md)
 - [A run's packing changed a script's model (BA3, SC6, SC7)](packing-changes-the-model.md)

@@ -60,6 +60,7 @@ def test_another_motion_with_the_same_number_is_named_and_not_confirmed(organize
     organizer.propose(LONGER, at=1000)
     with pytest.raises(UserError, match=f"not taken effect.*becomes {LONGER.steps}"):
         organizer.command("--pause")
+    organizer.command("--withdraw")
     organizer.command("--pause")
     assert organizer.run_until(lambda: organizer.record.paused_at, 60) and not organizer.record.editions
 
@@ -90,7 +91,7 @@ def test_what_takes_effect_during_the_prompt_is_not_said_to_be_replaced(organize
     organizer.propose(LONGER, at=organizer.step + 10)
     monkeypatch.setattr(amend, "confirm", lambda _: organizer.advance(12))
     with pytest.raises(UserError, match="Amendment 1 took effect"):
-        organizer.command("--pause")
+        organizer.command("--end")
     organizer.advance(5)
     assert organizer.record.proposed == 1
 

@@ -9,12 +9,13 @@ from msgspec.structs import replace
 from swarmgrad.errors import Invalid
 from swarmgrad.node.compute.history import SNAPSHOT
 from swarmgrad.node.home import Home
-from swarmgrad.node.inspect import verification
+from swarmgrad.node.inspect import inventory, verification
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.repairing import repair
 from swarmgrad.node.storage.store import Store
 from swarmgrad.node.succession import founding
 from swarmgrad.protocol.types.canonical import canonical
+from tests.cli.test_successor_starts import Lone
 
 
 @pytest.fixture
@@ -144,3 +145,24 @@ def test_verify_sees_that_an_earlier_ledger_is_an_old_copy(collective, cli):
     assert f"had reached block {last}\n" in cli("verify", home, fails=True)
     next(earlier.glob("ledger.sqlite.ended.*")).unlink()  # Earlier releases left only the log.
     assert "had reached step 12" in cli("verify", home, fails=True)
+
+
+def test_a_run_that_was_left_without_an_inventory_is_held_to_its_peers_log(home, cli):
+    (earlier,) = home.glob("earlier/*")
+    (earlier / inventory.FILE).unlink()
+    for folder in home, earlier:
+        assert "No fault found" in cli("verify", folder)
+    for path in earlier.glob("packs/aggregate.5.*"):
+        path.unlink()
+    for folder in home, earlier:
+        assert "aggregate of step 5 is missing" in cli("verify", folder, fails=True)
+    repair(Home(home))
+    assert "No fault found" in cli("verify", home)
+
+
+def test_a_successor_is_not_blamed_where_its_sources_task_is_not_installed(collective):
+    (lone := Lone(collective)).train("--steps", 5)
+    lone.successor()
+    assert "Checked that run" in collective.succeed("verify", lone.home.path)
+    (collective.folder / "ramp.py").unlink()
+    assert "Did not check that run" in collective.succeed("verify", lone.home.path)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 from collections import Counter
@@ -17,9 +18,11 @@ from swarmgrad.cli.main import main
 from swarmgrad.errors import UserError
 from swarmgrad.node.amending.answers import Answers, save_answers
 from swarmgrad.node.formats import dealing
+from swarmgrad.node.formats.format6.folder import CACHED_STATE
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.migration.procedure import migrate, needs_migration, open_old
+from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules import order, roll
 from swarmgrad.tasks.founding.calibrate import self_test
 
@@ -162,3 +165,16 @@ def test_a_successor_that_had_ended_migrates_and_trains_on_in_a_further_one(unpa
     with closing(Reader(Home(home))) as reader:
         assert (reader.run.start, reader.latest().model.step) == (said["step"], said["step"] + 4)
     assert main(["verify", str(home)]) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the place comes from each one's last state")
+def test_members_at_one_step_migrate_alike_whichever_state_they_have_stored(unpack):
+    """The second folder's last stored state is an older one."""
+    (path, _), *_ = unpack("streamed").items()
+    other = Home(shutil.copytree(path, path.with_name("caught up")))
+    with closing(Store(other.path)) as store:
+        store.put(CACHED_STATE, b"")
+    max(other.packs.glob("state.*"), key=lambda pack: int(pack.name.split(".")[1])).unlink()
+    for home in Home(path), other:
+        migrate(home)
+    assert Home(path).run_blob().digest == other.run_blob().digest

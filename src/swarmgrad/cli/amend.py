@@ -136,9 +136,10 @@ def _propose(reader: Reader, arguments: Namespace) -> None:
         record.proposed + 1, NO_CHANGE, at, "end" if arguments.end else "pause" if pausing else "train"
     )
     _check(view, motion)
-    if at is not None and view.run.rules.workload.total_batches and at > (last := end_of_epochs(view)):
+    if at is not None and view.run.rules.workload.total_batches and at > (last := _end_at_its_pace(view)):
         raise UserError(f"the run's epochs end at about step {last:,}: give an earlier --at-step")
     if not arguments.file:
+        _check_nothing_is_dropped(view, motion, arguments)
         _confirm(view, motion, withdrawing=arguments.withdraw)
         return _hand_over(reader, view, motion)
     with drafts(home) as draft:
@@ -150,6 +151,28 @@ def _propose(reader: Reader, arguments: Namespace) -> None:
         if change.data:
             share_shards(draft, home)
     return _hand_over(reader, view, motion)
+
+
+def _end_at_its_pace(view: View) -> int:
+    """A run by epochs whose steps are not full takes more of them."""
+    step, queue = view.state.training.step, view.state.training.queue
+    steps, used = step - view.run.epochs_since, queue.counted + queue.left_out
+    return max(end_of_epochs(view), step + steps * (view.rules.workload.total_batches - used) // max(used, 1))
+
+
+def _check_nothing_is_dropped(view: View, motion: Motion, arguments: Namespace) -> None:
+    """The ledger holds one amendment at a time, and a pause or an end is not meant to take another back."""
+    if not ((pending := view.state.amendments.pending) and (arguments.pause or arguments.end)):
+        return
+    if arguments.pause:
+        is_lost = pending.motion.change != NO_CHANGE or pending.motion.then == "end"
+    else:  # No step would have had a change that comes after the end.
+        is_lost = pending.motion.change != NO_CHANGE and (pending.at or 0) < (motion.at or 0)
+    if is_lost:
+        raise UserError(
+            f"nothing was changed, since --{motion.then} would drop what is pending. {notices(view)[-1]}. "
+            "Wait for that, or first take it back with --withdraw"
+        )
 
 
 def _after_pending_change(reader: Reader) -> View:

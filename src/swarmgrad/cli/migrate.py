@@ -59,7 +59,7 @@ def run(arguments: Namespace) -> None:
     if len(homes) == 1 and len(founded.founders) == 1:
         say("This folder could be a backup, so its peer waits until you join once with --moved.")
     if len(homes) == 1 and not followed:
-        say("Members who migrate at the same step get the same run. The others follow the one that is ahead.")
+        say("Members who migrate by themselves can get another run. They then follow the one that is ahead.")
         introduce(home)
     return None
 

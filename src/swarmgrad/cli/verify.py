@@ -79,9 +79,8 @@ def _say_handover(handover: Handover) -> None:
     claim = (
         f"run {handover.run_id.hex()[:12]} begins with step {origin.step} of run {origin.run_id.hex()[:12]}"
     )
-    say(
-        f"Checked that {claim}." if handover.is_checked else f"Did not check that {claim}, which is not here."
-    )
+    why = "since that step is not here, or needs a task that does not load"
+    say(f"Checked that {claim}." if handover.is_checked else f"Did not check that {claim}, {why}.")
 
 
 def _say_what_is_pruned(report: Report) -> None:

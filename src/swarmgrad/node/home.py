@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import tempfile
 from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -85,13 +86,20 @@ class Home:
 
     def locked(self) -> AbstractContextManager[None]:
         """Takes the lock that a running peer holds on its packs, for a command that changes the folder."""
-        if os.geteuid() == 0 and self.key_file.exists() and (owner := self.key_file.stat().st_uid):
+        owner = self.key_file.stat().st_uid if os.geteuid() == 0 and self.key_file.exists() else 0
+        if owner and owner != self.owner_of_new_files():
             raise UserError(
                 f"{self.path} belongs to user {owner}, whose peer could not use files that root writes: "
                 f"run this with `sudo -u '#{owner}'`, or take the folder over with `chown -R`"
             )
         taken = f"a peer is running in {self.path}: stop it, or choose another --home"
         return lock_directory(self.packs, taken) if self.packs.is_dir() else nullcontext()
+
+    def owner_of_new_files(self) -> int:
+        """A network drive may give root's files to another user, and then the key too."""
+        with suppress(OSError), tempfile.TemporaryFile(dir=self.path) as file:
+            return os.fstat(file.fileno()).st_uid
+        return os.geteuid()
 
     @disk_errors()
     def mark_running(self) -> None:

@@ -1,6 +1,6 @@
 """What a peer's folder ought to hold, by its own event log, and whether its files are whole."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -36,21 +36,37 @@ def milestones(home: Home) -> list[Milestone]:
     return _milestones_by_run(home)[-1]
 
 
-def _milestones_by_run(home: Home) -> list[list[Milestone]]:
-    """Oldest first. What came before a return to a kept run may be the present run's, and is left out."""
-    found: list[list[Milestone]] = [[]]
+def milestones_of_kept(folder: Home) -> list[Milestone]:
+    """Those of the peer's last stay in a run under `earlier/`, as far as the peer's log still has them."""
+    path = folder.path.resolve()
+    stays = reversed(_stays(Home(path.parent.parent))) if path.parent.name == EARLIER else ()
+    return next((log for log, end in stays if str(end.get("left"))[:12] == path.name), [])
+
+
+def _stays(home: Home) -> list[tuple[list[Milestone], Mapping[str, object]]]:
+    """The milestones of each stay in a run, oldest first, with the event that ended it."""
+    found: list[tuple[list[Milestone], Mapping[str, object]]] = []
+    log: list[Milestone] = []
     for path in (older(home.events_file), home.events_file):
         with suppress(FileNotFoundError):
             for event in parse_events(read_despite_errors(path)):
                 if event.get("event") == "continued":
-                    if "left" in event and not (home.path / EARLIER / str(event["left"])[:12]).exists():
-                        found[-1] = []  # Its owner has deleted that run.
-                    found = [[]] if event.get("undone") else [*found, []]
+                    found.append((log, event))
+                    log = []
                 elif event.get("event") in _MILESTONES:
                     try:
-                        found[-1].append(msgspec.convert(event, Milestone))
+                        log.append(msgspec.convert(event, Milestone))
                     except msgspec.ValidationError as error:
                         raise Invalid(f"{path} has an altered line: {error}") from error
+    return [*found, (log, {})]
+
+
+def _milestones_by_run(home: Home) -> list[list[Milestone]]:
+    """Oldest first. What came before a return to a kept run may be the present run's, and is left out."""
+    found: list[list[Milestone]] = []
+    for log, end in _stays(home):
+        is_deleted = "left" in end and not (home.path / EARLIER / str(end["left"])[:12]).exists()
+        found = [] if end.get("undone") else [*found, [] if is_deleted else log]
     return found
 
 

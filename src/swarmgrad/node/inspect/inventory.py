@@ -6,6 +6,7 @@ import msgspec
 
 from swarmgrad.errors import Invalid
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.holdings import Milestone, milestones_of_kept
 from swarmgrad.node.sectors import read_whole
 from swarmgrad.node.storage.files import write_durably
 from swarmgrad.node.storage.packs import numbers_in
@@ -20,6 +21,11 @@ def is_kept(folder: Home) -> bool:
     """Whether it is a run that a peer's folder has left."""
     is_left = (folder.path / FILE).exists() or folder.path.resolve().parent.name == EARLIER
     return is_left and not folder.events_file.exists()
+
+
+def log_in_its_place(folder: Home) -> list[Milestone]:
+    """Release 0.5.0 took no inventory, so the runs that it has left are held to their peer's log."""
+    return [] if (folder.path / FILE).exists() else milestones_of_kept(folder)
 
 
 def take(folder: Home) -> None:

@@ -61,6 +61,8 @@ class Report:
 def _check_present(home: Home, tries: int = TRIES) -> Report:
     # The log is read before the store is opened, so a running peer can only have more than it claims.
     rotated, log = holdings.rotated_steps(home), holdings.milestones(home)
+    if inventory.is_kept(home):
+        log = inventory.log_in_its_place(home)
     if rotated != holdings.rotated_steps(home):
         rotated = range(0)  # The log has just turned over, and the lines between the two are gone.
     with closing(Reader(home)) as reader:
@@ -101,7 +103,7 @@ def _check_earlier(folder: Home, home: Home, report: Report) -> int:
     if format_of(bytes(blob.data)) != FORMAT:
         return check_packs(folder.packs)
     with closing(Reader(folder, home.shards)) as reader:
-        (earlier := _Verification(reader, [])).check_ledger()
+        (earlier := _Verification(reader, inventory.log_in_its_place(folder))).check_without_replay()
     report.earlier.append(earlier.report)
     return holdings.check_files(folder, folder.run())
 
@@ -128,6 +130,12 @@ class _Verification:
         self.report.files = holdings.check_files(self._reader.home, view.run)
         self._replay()
         return self.report
+
+    def check_without_replay(self) -> None:
+        self._check_log(self.check_ledger())
+        for _, commit in stretches.held(self._store, self.report.blocks) if self._duty.aggregates else ():
+            if (block := decode_block(commit.block)).work:
+                self._step(None, block.step, block.work)
 
     def check_ledger(self) -> View:
         store, report, genesis = self._store, self.report, self._reader.genesis()

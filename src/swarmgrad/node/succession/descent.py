@@ -3,7 +3,7 @@
 from contextlib import closing
 from typing import NamedTuple
 
-from swarmgrad.errors import Invalid
+from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.succession.following import starts_with
 from swarmgrad.node.succession.lineage import held_runs
@@ -16,7 +16,7 @@ class Handover(NamedTuple):
     run_id: bytes
     origin: Origin
     is_checked: bool
-    """False if the folder lacks the earlier run, or its model of that step."""
+    """False if the folder lacks the earlier run, or its model of that step cannot be computed here."""
 
 
 def check_descent(home: Home, open_source: Opener) -> list[Handover]:
@@ -43,7 +43,10 @@ def _compare(run: Run, origin: Origin, source: Source, name: str) -> bool:
         stepped_at, banned = then.state.training.stepped_at, then.state.roll.banned
         if any(height <= stepped_at and peer not in origin.banned for peer, height in banned.items()):
             raise Invalid(f"{name} lacks a ban of the run that it continues")
-    model = source.first_model(run)
+    try:
+        model = source.first_model(run)
+    except UserError:  # Its first parameters come from a task that does not load here.
+        return False
     if model and not starts_with(run, origin, model):
         raise Invalid(f"{name} does not begin with step {origin.step} of the run that it continues")
     return model is not None

@@ -1,4 +1,4 @@
-"""A script's place in its epochs, for a successor whose epochs have another number of batches."""
+"""A run's place in its epochs, for a successor with another seed or another number of batches in each."""
 
 from contextlib import chdir
 from fractions import Fraction
@@ -11,11 +11,14 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.setup.founding import Charter
 from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.protocol.types.run import Origin, Place, Run, TaskSpec
+from swarmgrad.tasks.registry import BUILT_IN
 
 
 def with_epochs_kept(origin: Origin, run: Run, charter: Charter, shards: Path) -> Origin:
-    """The script counts all its epochs, so those that `run` has taken must not come again, or be skipped."""
+    """`epochs` counts them all, so those that `run` has taken must not come again, or be skipped."""
     old, new = run.task, charter.task
+    if origin.step and not new.script_optimizer:
+        _refuse_restart(run, charter)
     if not (origin.place.next and new.is_script_on_files_of(old)) or _build_of(old) == _build_of(new):
         return origin
     before, after = _epoch(old, shards), _epoch(new, shards)
@@ -26,6 +29,21 @@ def with_epochs_kept(origin: Origin, run: Run, charter: Charter, shards: Path) -
             f"keep seed = {run.seed}, or give `steps`"
         )
     return origin if before == after else replace(origin, place=scaled(origin.place, after / before))
+
+
+def _refuse_restart(run: Run, charter: Charter) -> None:
+    """A built-in task cuts the same files into other batches, which could not be told from new data."""
+    old, new = run.task, charter.task
+    if not (run.rules.workload.total_batches and charter.rules.workload.total_batches):
+        return
+    is_recut = new.name == old.name and new.name in BUILT_IN
+    kept = [f"seed = {run.seed}"] * (charter.seed != run.seed and (is_recut or new.has_batches_of(old)))
+    kept += ["`batch` and `context`"] * (is_recut and new.batch_tokens != old.batch_tokens)
+    if kept:
+        raise UserError(
+            f"all the `epochs` would begin again, and end at step {charter.steps:,}: "
+            f"keep {' and '.join(kept)}, or give `steps`"
+        )
 
 
 def scaled(place: Place, factor: Fraction) -> Place:

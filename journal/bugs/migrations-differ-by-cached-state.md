@@ -1,0 +1,7 @@
+# Members at one step can get different ids from `migrate`
+
+**Found** while writing [the reader of format 6](../reading-format-6.md).
+
+**Cause.** A migration takes the place in streamed data from the folder's last stored state. That is usually a cached one, and a member that has caught up has cached another block's than the others.
+
+**Open.** Two such members found different runs with the same model, and one must then follow the other. Nothing is lost, and the manual has one member migrate. Using only the states of checkpoints would give one id, but would train many more batches twice, and would change the ids that 0.5.0 gives. So it was not tried. `test_members_at_one_step_migrate_alike_whichever_state_they_have_stored` in `tests/released/test_folders.py` is a strict expected failure.
