@@ -253,7 +253,9 @@ def test_a_released_run_gets_a_new_stop_token_only_if_its_organizer_asks(founder
 
     with pytest.raises(UserError, match=r"stop at 1 more token, '<turn>'.* read_anew = true"):
         again()
-    assert again(read_anew=True).shards[:-1] == new.shards[:-1]
+    anew = again(read_anew=True)  # It keeps the repeats in its last batch, as its index says.
+    assert replace(anew, shards=(*anew.shards[:-1], new.shards[-1]), dataset=new.dataset) == new
+    assert replace(anew.dataset, root=new.dataset.root) == new.dataset
 
 
 @pytest.mark.parametrize("row", ["resized", "like another", "spare"])
