@@ -39,6 +39,7 @@ An `init` of these small scripts took 19 to 32 s on a shared machine. We did not
 
 - A write that a library makes for the loop, unless the call is a known one such as `load_state_dict`, and an object that comes back from a library's call.
 - A change to a gradient that begins after the tested steps. Sound loops clear and scale gradients too.
+- A part that is put in evaluation mode after the tested steps, and a late stop by an exception. Sound loops switch modes and raise errors too.
 - A term of the loss that begins at a late place within an epoch, or that only rare rows have.
 - A script that saves another model than the one that it trains, such as a separate average without `average_decay`.
 - The steps after an error in the loop, if the test had cut an evaluation short to save time. The error may be the test's own, so `init` says that its time was up.

@@ -12,6 +12,8 @@ A limit has an argument that no fix is possible.
 - [Calls that a table wrote as JSON can keep null arguments](formats-read-differently.md)
 - [Momentum moves a weight in the steps that give it no gradient](momentum-moves-idle-weights.md)
 - [A run's packing changed a script's model (BA3, SC6, SC7)](packing-changes-the-model.md)
+- [The reading of a loop missed late terms, and refused a logged loss](loop-reading-misses-late-terms.md)
+- [An exact run convicted an honest peer over a table outside the model (SC4)](table-outside-the-model.md)
 - [A slowdown of the whole swarm benched honest members](slow-swarm-benches-the-honest.md)
 - [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
 - [A newcomer got its seat before it knew any address but its inviter's (RC3)](seated-newcomer-knows-no-address.md)

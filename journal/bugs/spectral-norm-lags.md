@@ -17,4 +17,4 @@ These are the distances from the two unit vectors of a run after four steps:
 
 Runs that are already founded keep the lag. A run could spare the buffers that hold negative values from the start, since those are no variances. That would change how a step is applied, and was not tried.
 
-**Test.** `test_spectral_norm_is_refused` in `tests/parity/test_spectral_norm.py`. The table above came from its earlier form, which trained four steps.
+**Test.** `test_spectral_norm_is_refused` in `tests/parity/test_spectral_norm.py`. Beside it, `test_a_stored_run_has_pytorchs_vectors` is a strict expected failure that shows the lag, and the test of parity still holds such a run to PyTorch's loss.

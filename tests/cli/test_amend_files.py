@@ -92,6 +92,30 @@ def test_a_script_keeps_its_steps_however_many_train_unless_the_file_shares_them
         assert (run.rules.workload.total_batches, run.steps, run.optimizer.decay_steps) == (90, steps, steps)
 
 
+def test_an_amendment_cannot_give_a_step_more_of_a_scripts_batches(desk):
+    desk.write_script(80)
+    text = f"{FITTED}batch_is_divided = true\n[rules]\nstep_batches = "
+    desk.found(f"{text}2")
+    with pytest.raises(UserError, match=r"divide the script's batch size.*init --from"):
+        desk.amended(f"{text}4")
+    assert desk.amended(f"{text}1").rules.workload.step_batches == 1
+
+
+def test_a_successor_can_do_so_only_with_a_divided_batch(desk):
+    def successor(task, **expectation):
+        file = desk.write(f"{task}[rules]\nstep_batches = 2")
+        return desk.cli("init", file, "--from", desk.home.path, **expectation)
+
+    desk.write_script(80)
+    desk.found(FITTED)
+    assert "divide the script's batch size by 2" in successor(FITTED, fails=True)
+    assert "as many batches as before" in successor(f"{FITTED}batch_is_divided = true\n", fails=True)
+    (desk.folder / "halved_line.py").write_text(SCRIPT.replace("batch_size=8", "batch_size=4"))
+    successor(halved := f"{FITTED.replace('fitted', 'halved')}batch_is_divided = true\n")
+    successor(halved)
+    assert desk.home.run().rules.workload.step_batches == 2
+
+
 def test_epochs_count_from_the_last_change_of_the_batches(desk):
     desk.found(text := f"epochs = 1\n{RECORDS}{TWO}")
     for batches, steps in (200, 100), (300, 40 + 150):

@@ -37,3 +37,10 @@ def test_a_peers_folder_that_has_lost_its_run_file_is_accepted(tmp_path):
     home.save_settings(Settings(address="127.0.0.1:1"))
     with vacant(home):
         assert home.settings().address
+
+
+@pytest.mark.parametrize("text", ["{}", '{"name": "resnet", "device": "cuda"}'])
+def test_an_owners_settings_do_not_pass_for_a_peers(tmp_path, text):
+    (home := Home(tmp_path)).settings_file.write_text(text)
+    with pytest.raises(UserError, match=r"such as 'settings\.json'"), vacant(home):
+        pass

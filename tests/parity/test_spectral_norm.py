@@ -3,11 +3,14 @@
 import pytest
 
 from swarmgrad.errors import UserError
+from swarmgrad.lab.simulator import simulation
+from swarmgrad.numeric.specs import OptimizerSpec
 
 from . import calm
 
-pytest.importorskip("torch")
+torch = pytest.importorskip("torch")
 
+STEPS, RATE = 4, 0.1
 TASK = """
 import torch
 from torch import nn
@@ -26,6 +29,30 @@ def loss(model, batch=None):
 def make(setup):
     return TorchTask(setup, build, loss, loss)
 """
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a buffer changes its sign a step or two late")
+def test_a_stored_run_has_pytorchs_vectors(tmp_path, monkeypatch):
+    (tmp_path / "normed.py").write_text(TASK)
+    monkeypatch.syspath_prepend(tmp_path)
+    import normed
+
+    sgd = OptimizerSpec("sgd", RATE, momentum=0.9, weight_decay=0)
+    monkeypatch.setattr(simulation, "default_optimizer", lambda *_: sgd)
+    calm.admit_spectral_norm(monkeypatch)
+    swarm, model = calm.train(2, STEPS, "normed:make", {"arithmetic": "plain"})
+    alone, first = normed.build(), swarm.task.tensors(swarm.task.initial())
+    alone.load_state_dict({name: torch.tensor(array) for name, array in first.items()})
+    optimizer = torch.optim.SGD(alone.parameters(), RATE, 0.9)
+    for _ in range(STEPS):
+        optimizer.zero_grad()
+        normed.loss(alone).backward()
+        optimizer.step()
+    last = {name: torch.tensor(array) for name, array in swarm.task.tensors(model.parameters).items()}
+    if any(torch.dist(last[name], weight) > 0.02 for name, weight in alone.named_parameters()):
+        pytest.fail("even the weights differ, which has another cause")
+    for name, vector in alone.named_buffers():
+        assert torch.dist(last[name], vector) < 0.01, name
 
 
 def test_spectral_norm_is_refused(tmp_path, monkeypatch):

@@ -224,6 +224,19 @@ class Contrastive(Problem):
         return F.cross_entropy(scores, torch.arange(len(scores)))
 
 
+class SpectralNorm(Problem):
+    """Each batch takes a step of power iteration, in buffers."""
+
+    def data(self):
+        x = torch.randn(10_000, 8)
+        return x, noisy_sum(x.tanh())
+
+    def build(self):
+        model = mlp(8, activation=nn.Tanh)
+        nn.utils.parametrizations.spectral_norm(model[0])
+        return model
+
+
 class MixtureOfExperts(Problem):
     """A tiny Mixtral with its balancing loss, on a Markov chain."""
 

@@ -3,12 +3,13 @@
 import socket
 import sys
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
-from swarmgrad.node.setup.founding import Charter, found
+from swarmgrad.node.setup.founding import Charter, Inheritance, found
 from swarmgrad.protocol.types.run import Rules, Workload
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks.registry import default_optimizer, script_steps
@@ -73,14 +74,14 @@ MATCHES = "The task matches the script's loop for {} steps, in {} of 10 epochs."
 def init(founder, install, monkeypatch):
     """Founds the script, and returns the run and what its founder was told."""
 
-    def run(*, loop=LOOP, arithmetic="plain", step_batches=1, **parts):
+    def run(*, loop=LOOP, arithmetic="plain", step_batches=1, inherit=lambda _: None, **parts):
         install("looping.py", (SCRIPT + loop).format(**USUAL | parts))
         spec, said = founder.prepare("looping:main", arithmetic=arithmetic), []
         steps = script_steps(spec)
         optimizer, rules = default_optimizer(spec, steps), Rules(Workload(step_batches))
         charter = Charter("test", 1, steps, spec, optimizer, rules=rules, report=said.append)
-        founded = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
-        return founded, " ".join(said)
+        members = [member_of(Identity(bytes(32)), "127.0.0.1:1")]
+        return found(charter, founder.folder, members, inherit(spec))[0], " ".join(said)
 
     monkeypatch.setattr("swarmgrad.tasks.survey.SECONDS", 0.2)
     monkeypatch.setattr("swarmgrad.node.setup.founding.Twin", lambda *_: None)  # Others test repeatability.
@@ -420,6 +421,12 @@ def owned(tmp_path, monkeypatch):
             "build": "import safetensors.torch",
             "after_epoch": "save_file(model.state_dict(), BEST)",
         },
+        imported_late={
+            "after_epoch": "from safetensors.torch import save_file; save_file(model.state_dict(), BEST)"
+        },
+        linked={"after_epoch": "BEST.unlink(); BEST.symlink_to('9.pt'); os.link(BEST, f'{BEST}.last')"},
+        zipped={"after_epoch": "numpy.savez(BEST, losses=numpy.ones(3))"},
+        touched={"after_epoch": "BEST.with_name('done').touch()"},
         replaced={"after_epoch": "torch.save(model, f'{BEST}.tmp'); os.replace(f'{BEST}.tmp', BEST)"},
         copied={"start": "import shutil", "after_epoch": "shutil.copy(f'{BEST}.last', BEST)"},
         removed={
@@ -542,6 +549,20 @@ def counting(test, times=1):
 def test_what_a_runs_packing_would_change_is_refused(init, parts, message):
     with pytest.raises(UserError, match=message):
         init(**parts)
+
+
+def test_a_trained_run_with_a_count_cannot_begin_to_share_its_steps(init, founder):
+    def inherit(spec):
+        return Inheritance(SimpleNamespace(step=9), founder.load(spec).initial(), (), b"", shares_more=True)
+
+    with pytest.raises(UserError, match="4 times too slowly"):
+        init(**counting(" > 500"), step_batches=4, inherit=inherit)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="founding sees only the first batches")
+def test_a_late_update_that_the_packing_would_cut_is_refused(init):
+    with pytest.raises(UserError):
+        init(**counting(" > 500", times=1e15) | {"optimizer": "SGD(model.parameters(), 1e-17)"})
 
 
 @pytest.mark.parametrize("test", [".round() % 4 == 0", " > 3"])

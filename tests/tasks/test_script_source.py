@@ -9,7 +9,7 @@ import pytest
 pytest.importorskip("torch")
 
 SCRIPT = """
-import argparse, copy, math, torch
+import argparse, copy, math, sys, torch
 from torch import nn
 from torch.nn.utils import prune
 from torch.utils.data import DataLoader
@@ -151,6 +151,12 @@ def test_a_write_that_no_tested_step_reaches_is_refused(objection, line, found):
             "loss that depends on `step`",
         ),
         ({"before": "share = max(0, step - 5000); error = error + share * error"}, "depends on `step`"),
+        ({"before": "if step > 5000: model.head.weight.sum().backward()"}, "depends on `step`"),
+        ({"before": "if step % 500 == 499: error = error + model.head.weight.sum()"}, "depends on `step`"),
+        ({"before": "error = error + waited * model.head.weight.sum()", "late": "waited = 1"}, "on `step`"),
+        ({"before": "error = error * share", "within": "share = 1\nif step > 5000: share = 2"}, "on `step`"),
+        ({"within": "if error < 0.1: sys.exit()"}, "stop the training early"),
+        ({"within": "if error < 0.1: exit(0)"}, "stop the training early"),
     ],
 )
 def test_a_course_that_a_swarm_would_not_take_is_refused(objection, parts, found):
@@ -171,6 +177,11 @@ def test_a_course_that_a_swarm_would_not_take_is_refused(objection, parts, found
         {"within": "for x in loader:\n    if model(x) > 0: break"},
         {"within": "if RESUME and step > 9: stopper.restore()"},
         {"within": "if step < 70 or not RESUME: scheduler.step()"},
+        {"within": "if step > 0 and step % 100 == 0: error = error.item()"},
+        {"within": "if step % 100 == 0:\n    for batch in loader: error = loss(batch) + step"},
+        {"before": "if step % 100 == 0: x = batch[0]\nx = batch\nerror = loss(x)"},
+        {"within": "if error > 1e9: sys.exit('it has diverged')"},
+        {"within": "if step == 9 * len(loader): sys.exit(0)"},
         {"after": "model.freeze(); model.drop.p = 0; weight = 0; loss(batch).backward()"},
         {"after": "model = Net(); model.load_state_dict(torch.load('last.pt'))"},
         {"after": "model.load_state_dict(spare.state_dict())", "average_decay": 0.9},
@@ -185,3 +196,9 @@ def test_what_leaves_the_training_and_the_export_alone_is_accepted(objection, pa
 )
 def test_a_late_change_of_a_gradient_is_refused(objection):
     assert objection(late="model.head.weight.grad.zero_()")
+
+
+@pytest.mark.xfail(strict=True, reason="sound loops switch modes and raise errors too")
+@pytest.mark.parametrize("line", ["model.drop.eval()", "if error < 0.1: raise StopIteration"])
+def test_a_late_change_of_mode_or_stop_by_an_exception_is_refused(objection, line):
+    assert objection(late=line)

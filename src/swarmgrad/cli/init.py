@@ -24,7 +24,7 @@ from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.advice import remedies
 from swarmgrad.node.setup.forecast import UNCERTAINTY, Forecast
-from swarmgrad.node.setup.founding import Charter, check_statistics, found, outline, settle
+from swarmgrad.node.setup.founding import Charter, check_statistics, found, outline, settle, shares_more
 from swarmgrad.node.setup.invitations import terms
 from swarmgrad.node.setup.runfile import TEMPLATE, RunFile
 from swarmgrad.node.succession.changes import changed_roll, changed_settings, dropped_amendment
@@ -35,7 +35,7 @@ from swarmgrad.protocol.types.run import Run, TaskSpec
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks.custom.custom import script_has_loop
 from swarmgrad.tasks.founding.stopwatch import Stopwatch
-from swarmgrad.tasks.registry import BATCH_IS_DIVIDED, WITHOUT_LOOP
+from swarmgrad.tasks.registry import BATCH_IS_DIVIDED, WITHOUT_LOOP, script_steps
 from swarmgrad.tasks.sources import count
 from swarmgrad.tasks.twin import start_early
 from swarmgrad.terminal import duration, say, stages
@@ -187,7 +187,9 @@ def _charter(
         home.shards, say, earlier, settings.network or "internet", taken
     )
     if charter.task.script_optimizer and not earlier:
-        _check_script(charter.task, charter.rules.workload.step_batches)
+        _require_loop(charter.task)
+    if shares_more(charter, earlier):
+        _require_divided_batch(charter.task, charter.rules.workload.step_batches, earlier)
     dataset = charter.task.dataset
     epoch = (
         f": an epoch is {dataset.batches:,} batches" if dataset and not charter.task.script_optimizer else ""
@@ -200,16 +202,25 @@ def _charter(
     )
 
 
-def _check_script(task: TaskSpec, step_batches: int) -> None:
+def _require_loop(task: TaskSpec) -> None:
     if not (script_has_loop(task.name) or task.options.get(WITHOUT_LOOP)):
         raise UserError(
             "the script has no loop to test its task against: `yield` the ScriptTask and keep the training "
             f"loop after it. If there never was one, set {WITHOUT_LOOP} = true under [task]"
         )
-    if step_batches > 1 and not task.options.get(BATCH_IS_DIVIDED):
+
+
+def _require_divided_batch(task: TaskSpec, step_batches: int, earlier: Run | None) -> None:
+    if not task.options.get(BATCH_IS_DIVIDED):
         raise UserError(
             f"a step would take {step_batches:,} of the script's batches at the rate meant for one: divide "
             f"the script's batch size by {step_batches:,}, and set {BATCH_IS_DIVIDED} = true under [task]"
+        )
+    old = earlier.task if earlier else None
+    if old and (task.code_digest, script_steps(task)) == (old.code_digest, script_steps(old)):
+        raise UserError(
+            "the script has as many batches as before, so a step would grow at the same rate: "
+            "divide the script's batch size by as much as you raise step_batches"
         )
 
 

@@ -70,6 +70,11 @@ def read_change(
                 f"{file}: an amendment cannot change {key} from {before.get(key)!r:.80} to "
                 f"{after.get(key)!r:.80}: put it back, {_SUCCESSOR}"
             )
+    if run.task.script_optimizer and wanted.rules.workload.step_batches > run.rules.workload.step_batches:
+        raise UserError(
+            f"{file}: to raise step_batches you must divide the script's batch size, and an amendment cannot "
+            f"change the script: put it back, {_SUCCESSOR}"
+        )
     if wanted.rules.workload != run.rules.workload and charter.task.has_batches_of(run.task):
         _check_epochs(file, wanted.rules.workload.total_batches, reader)
     if charter.task.code_digest != run.task.code_digest:

@@ -15,7 +15,7 @@ from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.salvage import course_of, model_to_found_on
 from swarmgrad.node.sectors import read_despite_errors
 from swarmgrad.node.settings import Settings
-from swarmgrad.node.setup.founding import Charter, Inheritance, check_statistics, found, settle
+from swarmgrad.node.setup.founding import Charter, Inheritance, check_statistics, found, settle, shares_more
 from swarmgrad.node.storage.shelf import Shelf, is_right
 from swarmgrad.node.succession.epochs import with_epochs_kept
 from swarmgrad.node.succession.following import lacked_steps
@@ -73,8 +73,10 @@ def found_successor(
     founders = list(source.members)
     founders[me] = replace(founders[me], address=settings.address)
     parameters, *moments = model.arrays
-    is_widened = run.task.arithmetic == "float64"
-    inheritance = Inheritance(origin, parameters, moments, key, run.task.tensors, is_widened=is_widened)
+    inheritance = Inheritance(
+        origin, parameters, moments, key, run.task.tensors,
+        is_widened=run.task.arithmetic == "float64", shares_more=shares_more(charter, run),
+    )  # fmt: skip
     successor, first_checkpoint = found(charter, shards, founders, inheritance, tell)
     check_statistics(successor)
     _check_same_model(source.reader, successor, shards, parameters)

@@ -1,6 +1,7 @@
 """Whether a folder without a run may become a peer's, which replaces and deletes files in it as it likes."""
 
 import re
+from contextlib import suppress
 from pathlib import Path
 
 from swarmgrad.errors import UserError
@@ -24,11 +25,11 @@ def require_no_foreign_files(home: Home) -> None:
 
 
 def _has_been_a_peers(home: Home) -> bool:
-    try:
+    with suppress(UserError):
         home.settings()
-    except UserError:
-        return home.key_file.is_file() and (home.packs.is_dir() or home.events_file.is_file())
-    return True
+        if b'"contacts"' in home.settings_file.read_bytes():  # An owner's `{}` is valid too.
+            return True
+    return home.key_file.is_file() and (home.packs.is_dir() or home.events_file.is_file())
 
 
 def _is_harmless(home: Home, path: Path) -> bool:

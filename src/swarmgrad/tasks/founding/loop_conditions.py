@@ -14,6 +14,7 @@ Guards = tuple[ast.expr, ...]
 
 _PLAIN_CALLS = {"len", "min", "max", "int"}
 _SAFEGUARDS = {"isnan", "isinf", "isfinite"}
+_LIMITS = ast.Lt, ast.LtE, ast.Gt, ast.GtE
 
 
 class Assignment(NamedTuple):
@@ -22,6 +23,7 @@ class Assignment(NamedTuple):
     value: ast.expr
     guards: Guards
     function: ast.AST
+    line: int
 
 
 class Assignments:
@@ -36,7 +38,7 @@ class Assignments:
             adds = isinstance(value, ast.BinOp) and isinstance(value.op, ast.Add) and value
             counts = adds and isinstance(adds.right, ast.Constant) and last_name(adds.left) == last_name(part)
             self._of[last_name(part)].append(
-                Assignment("increment" if counts else "other", value, guards, function)
+                Assignment("increment" if counts else "other", value, guards, function, part.lineno)
             )
 
     def add_loop(self, loop: ast.For, guards: Guards, function: ast.AST) -> None:
@@ -44,7 +46,7 @@ class Assignments:
         first, *others = _targets(loop.target)
         if calls & {"enumerate", "range", "trange", "count"}:
             kind: Literal["range", "place"] = "place" if "enumerate" in calls else "range"
-            self._of[last_name(first)].append(Assignment(kind, loop.iter, guards, function))
+            self._of[last_name(first)].append(Assignment(kind, loop.iter, guards, function, loop.lineno))
         else:
             others.append(first)
         for target in others:
@@ -68,24 +70,38 @@ class Assignments:
             for value in others
         )
 
-    def threshold_in(self, guards: Guards) -> str | None:
+    def threshold_in(self, guards: Guards, tests: tuple[type[ast.cmpop], ...] = _LIMITS) -> str | None:
         """A count of steps that one of these holds against a limit."""
         nodes = (node for guard in guards for node in ast.walk(guard) if isinstance(node, ast.Compare))
-        ordering = (x for x in nodes if isinstance(x.ops[0], ast.Lt | ast.LtE | ast.Gt | ast.GtE))
-        names = (name for comparison in ordering for name in _names(comparison))
+        names = (name for x in nodes if isinstance(x.ops[0], tests) for name in _names(x))
         return next((name for name in names if self._is_only(name, "increment", "range")), None)
 
     def count_behind(self, loss: ast.expr, guards: Guards, function: ast.AST) -> str | None:
         """A count of steps on which this loss depends."""
-        names = list(_names(loss))
-        for name in names:
+        reads = [(name, loss.lineno) for name in _names(loss)]
+        for name, line in reads:
             if self._is_only(name, "increment"):
                 return name
-            for assignment in (x for x in self._of.get(name, ()) if x.function is function):
-                if found := self.threshold_in(tuple(x for x in assignment.guards if x not in guards)):
+            for assignment in self._reaching(name, line, guards, function):
+                own = tuple(x for x in assignment.guards if x not in guards)
+                if found := self.threshold_in(own) or self._rare_step_in(own):
                     return found
-                names += set(_names(assignment.value)) - set(names)
+                reads += sorted({(x, assignment.line) for x in _names(assignment.value)} - set(reads))
         return None
+
+    def _rare_step_in(self, guards: Guards) -> str | None:
+        """The test of the loop passes through the epochs, so only a count of steps can hide a value."""
+        name = self.threshold_in(guards, (ast.Eq,))
+        return name if name and self._is_only(name, "increment") else None
+
+    def _reaching(self, name: str, line: int, guards: Guards, function: ast.AST) -> Iterator[Assignment]:
+        """Backwards from this line and around the loop, as far as one that always replaces the value."""
+        own = (x for x in self._of.get(name, ()) if x.function is function)
+        for assignment in sorted(own, key=lambda x: (x.line <= line, x.line))[::-1]:
+            yield assignment
+            is_sure = assignment.line <= line and all(x in guards for x in assignment.guards)
+            if is_sure and name not in _names(assignment.value):
+                return
 
     def _is_only(self, name: str, *kinds: str) -> bool:
         return name in self._of and all(assignment.kind in kinds for assignment in self._of[name])

@@ -120,13 +120,18 @@ class _Reader:
             if any(map(assignments.depends_on_results, place.guards)):
                 yield place.reason("may stop the training early", _STOP)
         for place in self._scheduler_steps:
-            if name := assignments.threshold_in(tuple(x for x in place.guards if x not in self._step_guards)):
+            if name := self._limit_on(place):
                 remedy = "step it always, and let the scheduler itself hold the rate"
                 yield place.reason(f"steps the scheduler only for some values of `{name}`", remedy)
         for place in self._losses:
-            if name := assignments.count_behind(place.node, place.guards, place.scope.definition):
+            behind = assignments.count_behind(place.node, place.guards, place.scope.definition)
+            if name := behind or self._limit_on(place):
                 remedy = "move that into `loss`, and count steps there in a float32 buffer of the model"
                 yield place.reason(f"trains on a loss that depends on `{name}`", remedy)
+
+    def _limit_on(self, place: _Place) -> str | None:
+        """A count beyond which the optimizer steps without this line, or only then with it."""
+        return self._assignments.threshold_in(tuple(x for x in place.guards if x not in self._step_guards))
 
     @property
     def _scope(self) -> Scope:
@@ -335,6 +340,9 @@ class _Reader:
                 self._follow(function, [parts], {})
         given = leaves_of([x for values in (*arguments, *named.values()) for x in values])
         self._note_training(node, receivers, given, callees)
+        if name in ("exit", "quit") and not any(getattr(x, "value", True) for x in node.args):  # A success.
+            for loop in self._loops[:1]:
+                loop.exits.append(_Place(self._scope, node, self._guards[loop.outer_guards :]))
         self._note_change(node, receivers, leaves_of(arguments[0]) if arguments else [], given)
         return results + result_of(name, receivers, arguments)
 

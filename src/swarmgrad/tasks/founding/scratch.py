@@ -16,6 +16,7 @@ import shutil
 import stat
 import struct
 import sys
+import tempfile
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -23,6 +24,7 @@ from types import ModuleType
 from typing import Any
 
 import psutil
+import safetensors.torch
 import torch
 
 _WRITING = os.O_WRONLY | os.O_RDWR
@@ -64,7 +66,7 @@ def confine(folder: Path) -> None:
             if not set(mode) & set("wax+"):
                 file = file if os.path.exists(file) else home / file
             elif is_outside(file):
-                file, mode = os.devnull, mode.replace("x", "w")
+                file, mode = _nameless_file(folder) if "+" in mode else os.devnull, mode.replace("x", "w")
             else:
                 os.makedirs(Path(file).parent, exist_ok=True)  # The script made it in the old place.
         return real_open(file, mode, *more, **named)
@@ -94,19 +96,24 @@ def confine(folder: Path) -> None:
     real_open, real_listdir, os.listdir = io.open, os.listdir, listing
     builtins.open = io.open = opening
     only_inside(torch.save, f=1)
-    if library := sys.modules.get("safetensors.torch"):
-        only_inside(library.save_file, filename=1)
-    for change in os.mkdir, os.rmdir, os.remove, os.unlink, shutil.rmtree:
+    only_inside(safetensors.torch.save_file, filename=1)
+    for change in os.mkdir, os.rmdir, os.remove, os.unlink, os.utime, shutil.rmtree:
         only_inside(change, path=0)
     for move in os.rename, os.replace, shutil.move:
         only_inside(move, src=0, dst=1)
-    for copy in shutil.copy, shutil.copy2, shutil.copyfile, shutil.copytree:
+    for copy in shutil.copy, shutil.copy2, shutil.copyfile, shutil.copytree, os.link, os.symlink:
         only_inside(copy, dst=1)
     if sys.platform == "linux":
         _map_privately(is_outside)
     sys.addaudithook(audit)
     if landlock_version():
         _ask_the_kernel(folder)
+
+
+def _nameless_file(folder: Path) -> int:
+    """For a writer that seeks in its file, as that of a zip archive does."""
+    with tempfile.TemporaryFile(dir=folder) as file:
+        return os.dup(file.fileno())
 
 
 def _stop_writing(path: str, descriptor: int) -> None:
