@@ -2,11 +2,13 @@
 
 import re
 import shutil
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
 
 from swarmgrad.node.home import Home
+from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.marks import Marks
 from swarmgrad.node.setup.invitations import read_invite
 from swarmgrad.signup import UserError, invitation
@@ -121,10 +123,13 @@ def test_an_archive_that_is_behind_follows_only_when_told_to_and_can_still_compl
     friend.leave(), organizer.leave()
     hashes = {event["step"]: event["state_hash"] for event in organizer.events("applied")}
     own, last, old, line = archive.step, organizer.step, run_id(archive.home), successor(collective)
+    with closing(Reader(Home(archive.home))) as reader:
+        saved = reader.saved_step()  # A block can arrive while the peer stops.
+    assert own <= saved < last
     friend = collective.join("b", line, "--trust-founder")
     (founder := collective.join("organizer")).advances(2)
     told = refusal(collective.join("a", line))
-    assert f"step {last}, which this peer cannot check, as its own last step is {own}" in told
+    assert f"step {last}, which this peer cannot check, as its own last step is {saved}:" in told
     (follower := collective.join("a", line, "--trust-founder")).advances(1)
     follower.leave(), friend.leave(), founder.leave()
 
