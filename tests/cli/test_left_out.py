@@ -60,6 +60,13 @@ def test_only_more_than_the_file_allows_is_a_failure(collective, write_run, allo
     assert exited == code and "The run has used 38 batches" in last
 
 
+def test_a_successor_of_an_ended_run_learns_the_batch_that_was_left_out(collective, write_run):
+    found(collective, write_run("epochs = 1", 40, 1, [5]))
+    assert train(collective)[0] == 2
+    collective.succeed("init", write_run("epochs = 1", 40, 1), "--from", collective.folder / "organizer")
+    assert train(collective) == (0, "The run has used 40 batches, and its epochs ask for 40.")
+
+
 def test_a_failed_batch_is_remembered_across_a_restart(collective, write_run):
     found(collective, write_run("epochs = 1", 40, 1, [5]))
     first = train(collective)

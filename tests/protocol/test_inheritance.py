@@ -30,7 +30,7 @@ def bequest(bench):
 
 def successor(source, **changes):
     """A swarm of the same members, in the run that peer 0 founds. The changes are to its origin."""
-    origin, heir = replace(bequest(source), **changes), Swarm(1)
+    origin, heir = replace(inheritance.with_second_chance(bequest(source)), **changes), Swarm(1)
     data = replace(source.view.run, founders=tuple(source.state.roll.members), origin=origin).encode()
     heir.identities, heir.view = (
         [*source.identities],
@@ -273,3 +273,16 @@ def test_no_inherited_record_makes_a_rule_fail_under_attack(seed):
 def test_a_first_state_on_which_the_rules_would_fail_is_refused():
     with pytest.raises(Invalid, match="each block has a voter"):
         successor(Bench(3), banned=(0, 1, 2))
+
+
+def test_a_founder_may_deal_left_out_batches_again_or_not_but_may_leave_out_no_others():
+    """Release 0.5.0 does not deal them again, and its successors must not look forged."""
+    source = Troubled(4, workload=Workload(4, 4, total_batches=400))
+    source.failing = [1, 6]
+    own = bequest(source.run(steps=32, seconds=5000))
+    named = tuple(source.training.queue.first_left_out)
+    dealt = set(own.place.returned).difference(named)
+    as_released = replace(own.place, returned=tuple(sorted(dealt)), left_out=2, first_left_out=named)
+    assert not told(source, successor(source)) and not told(source, successor(source, place=as_released))
+    further = replace(as_released, returned=as_released.returned[1:], left_out=3)
+    assert told(source, successor(source, place=replace(further, first_left_out=(*named, min(dealt)))))

@@ -220,6 +220,8 @@ def changed_records(theirs: Origin, ours: Origin) -> Iterator[str]:
         gains = {peer: given.get(peer, 0) - own.get(peer, 0) for peer in {*given, *own}}
         if peers := [peer for peer, gain in gains.items() if gain < 0 or (gain and not is_behind)]:
             yield f"its record of {record} differs from this peer's for {name_peers(peers)}"
+    if not theirs.place.first_left_out:
+        ours = inheritance.with_second_chance(ours)
     used, own_used = (each.place.next - len(each.place.returned) for each in (theirs, ours))
     differs = (theirs.place, theirs.data_since) != (ours.place, ours.data_since)
     if used < own_used or (differs and not is_behind):

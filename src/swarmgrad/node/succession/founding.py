@@ -23,6 +23,7 @@ from swarmgrad.node.succession.room import make_room
 from swarmgrad.node.succession.source import Current
 from swarmgrad.node.succession.swap import share_shards, swap
 from swarmgrad.numeric.bounded import BoundedModel
+from swarmgrad.protocol.rules.inheritance import with_second_chance
 from swarmgrad.protocol.types.run import Origin, PeerId, Run, TaskSpec
 from swarmgrad.tasks.base import Task, Vector
 from swarmgrad.terminal import say
@@ -64,7 +65,7 @@ def found_successor(
     task, rules = _with_shipped_tensors(charter.task, run.task), replace(charter.rules, sources=(me,))
     outer = replace(charter.outer, short_momentum=run.optimizer.short_momentum)
     charter = dataclasses.replace(charter, task=task, rules=rules, outer=outer)
-    origin = _with_roll(source.origin(model.step, task, charter.seed), me, without)
+    origin = _with_roll(with_second_chance(source.origin(model.step, task, charter.seed)), me, without)
     if rules.planned_peers != run.rules.planned_peers:
         origin = replace(origin, invited=max(origin.invited, rules.planned_peers - len(keys)))
     _check_data(task, old, shards)

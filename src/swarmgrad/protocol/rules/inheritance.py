@@ -44,15 +44,18 @@ def _was_there(state: State, member: PeerId) -> bool:
 
 
 def _place(run: Run, training: Training) -> Place:
-    """The batches of the try that is under way have not counted, so they are dealt again.
-
-    So are those that were left out, as far as the state names them, since the task may have been mended.
-    """
+    """The batches of the try that is under way have not counted, so they are dealt again."""
     queue, works = training.queue, training.current.works if training.current else ()
     dealt = [batch for work in works if not work.is_trial for batch in work.job.batches]
-    returned = tuple(sorted([*dealt, *queue.returned, *queue.postponed, *queue.first_left_out]))
-    unnamed = queue.left_out - len(queue.first_left_out)
-    return Place(queue.next, returned, unnamed, remainder=order.remainder_of(run))
+    returned = tuple(sorted([*dealt, *queue.returned, *queue.postponed]))
+    return Place(queue.next, returned, queue.left_out, tuple(queue.first_left_out), order.remainder_of(run))
+
+
+def with_second_chance(origin: Origin) -> Origin:
+    """The batches that it names as left out are dealt again, since the task may have been mended."""
+    place, named = origin.place, origin.place.first_left_out
+    returned, unnamed = tuple(sorted([*place.returned, *named])), place.left_out - len(named)
+    return replace(origin, place=replace(place, returned=returned, left_out=unnamed, first_left_out=()))
 
 
 def first_census(run: Run, origin: Origin) -> Census:
