@@ -65,6 +65,21 @@ No step is fixed ahead. The count must hold at two bases in a row, so a member w
 `test_rolling_upgrade.py` gives seven real peers a copy of the package with another field in the state and another divisor for each slice. They are killed or stopped in turn while the run trains.
 An old release may be unable to read a later state at all, so each `Status` names its revision too, and a peer that waits says what most of its links claim.
 
+### From 0.5.0 to revision 2
+
+An independent test founded real swarms with 0.5.0, and upgraded one member at a time while they trained, by Ctrl-C and SIGKILL in turn. Members were slowed at random so that they missed deadlines. Each swarm also had one liar of the lab, which never upgraded. The optimizer was AdamW with clipping, decay and a moving average, and many steps were short. After the change one member was killed, and another lost its ledger and packs.
+
+| Honest members | Liar | Run | Steps | Blocks |
+|---|---|---|---|---|
+| 7 | `two-roots`, banned early | by steps | 85 | 205 |
+| 7 | `veto` | by epochs | 87 | 214 |
+| 10 | `veto` | rounds | 101 | 265 |
+| 10 | `veto` | rounds, after the fix below | 114 | 274 |
+
+Every swarm went over. Each step had one hash in all logs, the liar's too, each height had one block, and `verify` passed. In the swarms of ten, one honest member was down during the change and came back with 0.5.0. It stopped and named the revision, and caught up once it was upgraded.
+
+Rounds had slowed down after the change, which proved to be [a bug](bugs/rounds-stall-on-a-guessed-divisor.md).
+
 ## Migrating at `join`
 
 Members who stopped at one step already got one run. But members who stop one by one with Ctrl-C never do: in one trial they left at steps 87, 118, 157 and 212.

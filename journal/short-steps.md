@@ -33,8 +33,18 @@ Rounds are averaged, so their divisor is the number of crews that the try's memb
 
 Two real members reached a loss of 2.11 in 20 rounds whether 2 or 40 were expected. Before, the second run reached 2.29.
 
+An independent test then compared the exports of four real members with PyTorch, across an amendment that doubled the step and halved the rate. Single steps had three eighths to half of their batches, and steps of rounds had two rounds of 8 or 16.
+
+| Recipe | Distance |
+|---|---|
+| SGD with momentum, decay, clipping and an average | 0.023 |
+| AdamW with the same and little noise | 0.24 |
+| Rounds of SGD | 0.002 |
+| Rounds of SGD with momentum, against a reference that does not shorten a round's first step | 0.023 |
+| Rounds of AdamW | 0.005 |
+
 ## What it does not give
 
 - A smaller batch has a longer gradient, so clipping bites harder. A real script with half steps and constant clipping travelled 0.238, against 0.262 alone and 0.470 before. The aggregate cannot tell noise from signal, so we kept the safer length. That is why a script's crews now fill its steps by default.
-- The root is right where noise dominates the gradient. Where it does not, Adam travels up to 1/√s times too far in an epoch, against 1/s before.
+- The root is right where noise dominates the gradient. Where it does not, Adam travels up to 1/√s times too far in an epoch, against 1/s before. We measured 1.38 times at half steps.
 - Momentum and beta2 still count steps. Muon follows Adam's rule, and that was not measured.

@@ -10,6 +10,8 @@ A limit has an argument that no fix is possible.
 - [A successor that cuts the same files anew takes all epochs again](recut-data-repeats-epochs.md)
 - [Members at one step can get different ids from `migrate`](migrations-differ-by-cached-state.md)
 - [Calls that a table wrote as JSON can keep null arguments](formats-read-differently.md)
+- [When fewer members came than expected, the optimizer changed in silence (US1)](short-steps-change-the-optimizer.md)
+- [An outage of the data spent the odds, so crews grew for good (LD4)](outage-spends-the-odds.md)
 - [Momentum moves a weight in the steps that give it no gradient](momentum-moves-idle-weights.md)
 - [A run's packing changed a script's model (BA3, SC6, SC7)](packing-changes-the-model.md)
 - [The reading of a loop missed late terms, and refused a logged loss](loop-reading-misses-late-terms.md)

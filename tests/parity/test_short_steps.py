@@ -150,3 +150,20 @@ def test_members_begin_on_the_very_plan_that_the_ledger_then_fixes(monkeypatch, 
     swarm.advance(10)
     assert swarm.view.state.training.last_step.planned == 2
     assert all(len(each) == 1 for each in plans.values())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/short-steps-change-the-optimizer.md"
+)
+@pytest.mark.parametrize(
+    ("noise", "settings"),
+    [
+        (3, SGD | {"learning_rate": 0.01, "clip_norm": 2}),
+        (0.1, ADAM | {"name": "adamw", "learning_rate": 0.005}),
+    ],
+    ids=["noisy clipping", "quiet adamw"],
+)
+def test_half_steps_travel_as_far_as_full_ones_whatever_the_noise(start, noise, settings):
+    spec = OptimizerSpec(**settings, schedule=((0, 1),))
+    swarm = start(2, spec, Workload(FULL, FULL // 2, TOTAL), {"noise": noise})
+    assert distance(export_of(swarm), alone(swarm.run, noise, {0: FULL})) < 0.05

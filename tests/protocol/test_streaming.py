@@ -19,6 +19,7 @@ from swarmgrad.protocol.core_jobs import SaveCommits
 from swarmgrad.protocol.data.holders import KEEPERS, Ring
 from swarmgrad.protocol.follower import Follower
 from swarmgrad.protocol.rules import order
+from swarmgrad.protocol.training.timing import Timing
 from swarmgrad.protocol.types.run import Rules, Workload
 
 BATCH_BYTES = 2048
@@ -161,6 +162,30 @@ def test_without_any_holder_the_run_waits_says_so_and_goes_on_when_one_returns(s
     swarm.start(swarm.hosts[0])
     assert swarm.reaches(120, 600)
     assert not swarm.training.queue.postponed and not swarm.training.queue.left_out
+
+
+def test_the_wait_for_a_source_that_returns_is_not_taken_for_the_time_of_a_batch(streaming, monkeypatch):
+    """Members that stated it would fall out of their ring together, and a new one spends odds."""
+    swarm, times = streaming([Profile(0.2) for _ in range(6)], 4000, room=100_000), []
+    assert swarm.reaches(4)
+    swarm.crash(swarm.hosts[0])
+    assert swarm.run_until(lambda: swarm.training.setbacks == 4, 120)
+    assert not swarm.run_until(lambda: swarm.training.setbacks != 4, 2)
+    monkeypatch.setattr(Timing, "record_batch", lambda _, seconds: times.append(seconds))
+    swarm.start(swarm.hosts[0])
+    assert swarm.reaches(swarm.training.step + 3, hosts=swarm.hosts[1:])
+    assert 0.2 <= max(times) < 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/outage-spends-the-odds.md")
+def test_nor_is_the_wait_in_the_first_tries_of_an_outage(streaming, monkeypatch):
+    """A member that has yet to ask all its links cannot tell an outage from a slow line."""
+    swarm, times = streaming([Profile(0.2, delay_seconds=0.1) for _ in range(30)], 4000, room=100_000), [0]
+    swarm.reaches(4)
+    monkeypatch.setattr(Timing, "record_batch", lambda _, seconds: times.append(seconds))
+    swarm.crash(swarm.hosts[0])
+    swarm.run_until(lambda: swarm.training.setbacks == 3, 120)
+    assert max(times) < 1
 
 
 def test_a_member_without_its_batches_computes_nothing_and_goes_on_applying_steps(streaming):

@@ -57,7 +57,7 @@ def review(draft: Draft, free: dict[PeerId, int], least: int) -> Ring | None:
     may_wait = rings.ring is None and state.clock + clock.MIN_TICK_SECONDS <= hostile
     if len(free) <= hostile or (may_wait and len(free) < GATHERED_SHARE * len(state.seats.voters)):
         return None
-    if _lacks_data(state) and _rate(draft, rings.ring, free, least):
+    if state.revision >= 2 and lacks_data(state) and _rate(draft, rings.ring, free, least):
         return None
     wanted, rate = _best_ring(draft, free, least, hostile)
     if not rate or not _is_worthwhile(draft, wanted, rate, free, least):
@@ -72,11 +72,11 @@ def review(draft: Draft, free: dict[PeerId, int], least: int) -> Ring | None:
     return wanted if wanted.allowance else None
 
 
-def _lacks_data(state: State) -> bool:
+def lacks_data(state: State) -> bool:
     """Whether the last try failed for want of batches. No ring would help, and a call would get no seed."""
     last = state.training.previous
     kinds = {work.certified.kind for work in last.works if work.certified} if last else set()
-    return state.revision >= 2 and "missing" in kinds and "root" not in kinds
+    return "missing" in kinds and "root" not in kinds
 
 
 def _without_seed(draft: Draft, ring: Ring) -> Ring:

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from swarmgrad.protocol.effects import Milestone
-from swarmgrad.protocol.rules import tallies
+from swarmgrad.protocol.rules import calls, tallies
 from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.training.ahead import Guess
 from swarmgrad.protocol.training.exchange import Exchange
@@ -67,7 +67,8 @@ class CrewJob:
     def _computed(self, outcome: Outcome) -> None:
         stage, job = self._stage, self._work.job
         seconds = 0 if self._began is None else round(stage.ctx.now - self._began, 3)
-        if isinstance(outcome, Computed):
+        # The job that ends an outage of the data has waited for a source's return, which no other will.
+        if isinstance(outcome, Computed) and not calls.lacks_data(stage.view.state):
             self._record_time()
         self._began = None
         if isinstance(outcome, Unable) and outcome.places and self._were_at_fault(outcome.places):
