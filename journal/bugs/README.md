@@ -48,6 +48,11 @@ A limit has an argument that no fix is possible.
 - [`verify` of an unmigrated folder checks no evidence for its bans](old-bans-are-not-verified.md)
 - [A member behind NAT cannot finish leaving if only others behind NAT hold its data](receipts-need-a-link.md)
 - [Format 7 misses time limits that format 6 met](slower-to-react.md)
+- [A run never begins if fewer than `min_peers` come (US3)](too-few-for-min-peers.md)
+- [A run of seven pauses with four members awake](seven-members-need-five.md)
+- [An idle newcomer is shown as catching up (US6)](idle-newcomer-seems-behind.md)
+- [Short steps make the last step and the time left too small (US7)](short-steps-hide-the-time-left.md)
+- [Seven faults of the dashboard](seven-dashboard-faults.md)
 
 ## Limits of the design
 
