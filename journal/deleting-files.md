@@ -24,13 +24,13 @@ SQLite makes the first hard to keep, since it reports EIO as "database disk imag
 | `Keeper._prune`, `shrink` | Old steps and checkpoints | A later checkpoint stays, and is hashed if it will be the only one |
 | `source.prune_to` | An earlier run's old steps | The checkpoint that stays has been loaded |
 | `Overflow` | What those would have deleted while the disk was full | Theirs |
-| `Packs._set_aside` | A pack, to `.damaged` | A wrong hash, or `--repair`. Each start takes back one that is sound |
+| `Packs._set_aside` | A pack, to `.damaged` | A wrong hash, or `--repair`. Each start takes back one that is sound, and a reader uses it |
 | `Packs.write`, `_drop_stray`, `_drop_parts_of` | A damaged or partial pack | All its blobs have just been written and synced |
 | `Shelf._store` | A damaged shard | A checked copy takes its name in one step |
 | `Shelf._drop` | A shard | It is of other data, or a member has shown it, or the owner has lowered the limit |
 | `repairing.repair` | A shard of an earlier run, to `.damaged` | A wrong hash |
 | `repairing.repair` | The inner mark, to `.damaged` | It cannot be read. The folder then counts as lost |
-| `events.summarize`, `trim_log` | Old lines of the log | Its size |
+| `events.summarize`, `trim_log` | Old lines of the log | Its size. It waits while reads fail |
 
 The others write a file whole from memory, move a folder's files without losing any, or remove scratch files and marks.
 
@@ -39,11 +39,11 @@ The others write a file whole from memory, move a folder's files without losing 
 ## What was considered
 
 - **Telling a bad sector from a spell** by waiting, or by how much of the file fails. With the kernel's cache, a spell also fails only some pages, and no wait is long enough. So the owner decides. The share is used only to refuse a repair while most of the file fails.
-- **Salvaging again at later starts.** By then an only member may have committed other blocks at those heights, and the two ledgers would be mixed.
+- **Salvaging again at later starts** was first rejected, since by then an only member may have committed other blocks at those heights. [That cost it its run](bugs/repair-in-a-spell.md). A start now takes the blocks back if the two ledgers agree where the shorter one ends.
 - **Refusing every start whose data is over its share.** An amendment can cause that without the owner. The history gives way instead, and `join` refuses only if new mapped files would not fit even so.
 
 ## What remains
 
 - A task that reads whole files by their paths, on a peer without room for all of them, [displaces one shard for each that it must open](bugs/a-needed-file-displaces-a-shard.md).
-- If the log's summary cannot be read while the log turns over, the unreadable losses leave the curve.
+- A log waits to turn over while its older file or its summary cannot be read. If that lasts until it has twice its size, the unreadable losses leave the curve.
 - If not even the least history leaves room for the shards after an amendment, the folder stays over `--disk-gb` by the difference.

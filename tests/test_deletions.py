@@ -27,7 +27,7 @@ SAVED = {
     "node/storage/packs": "__init__ _take_back write _drop_parts_of delete _set_aside _drop_stray "
     "delete_spares _keep_spare",
     "node/storage/records": "_rebuild prune truncate _looks_sound _private_copy",
-    "node/storage/rescue": "open_or_rescue _copied _salvage _delete _move",
+    "node/storage/rescue": "open_or_rescue _take_back _copied _salvage _delete _move",
     "node/storage/shelf": "_trim _note_doubt _store _drop",
     "node/storage/store": "begin_at prune truncate",
     "node/migration/from_format3": "prune",
@@ -37,7 +37,7 @@ SAVED = {
 }
 # The event log, which is kept to a size.
 LOG = {
-    "node/events": "summarize write",
+    "node/events": "summarize _turn_over",
     "node/storage/long_log": "trim_log",
 }
 # A run's files change their folder and none goes, or an unfinished draft of that is cleared.

@@ -36,6 +36,8 @@ A limit has an argument that no fix is possible.
 - [BLS signing is not strictly constant in time](signing-time-varies.md)
 - [A peer can take more memory than `init` says](memory-limit-taken-for-free-memory.md)
 - [A file that the task must open can displace a last copy](a-needed-file-displaces-a-shard.md)
+- [An archive does not find its gaps at an archive behind NAT](archive-behind-nat.md)
+- [A bit that flips while a model is loaded can be signed](rot-in-the-moments-is-signed.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [A lone relay whose disk was full stopped peers that cannot punch (Z27)](full-relay-stops-the-swarm.md)

@@ -6,4 +6,4 @@
 
 **Fix.** It [fetches the oldest step that is still to be had, passes over those that are not, and dials the roll in turn](../filling-gaps.md). Each step takes one more round trip.
 
-**Tests.** The last three in `tests/faults/test_archives.py`.
+**Tests.** Those of lost steps and of dialling in `tests/faults/test_archives.py`.

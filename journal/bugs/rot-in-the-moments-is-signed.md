@@ -8,6 +8,6 @@
 
 **Fix.** The update kernel sums the moments and the old parameters of each piece as it comes to it, and the moments again as it leaves. The moving average is summed likewise, and a checkpoint's stripe is vouched for after it is hashed. At a mismatch the peer replays its model from the disk, and logs `rebuilding`. Sums before and after the whole update would have needed no change to the kernel, but would miss whatever flips during it. On one busy core, three alternating runs of AdamW's update took 46 to 50 ms for 20M floats, where they had taken 36 to 42. For 100,000 floats it was 0.34 to 0.38 ms against 0.32 to 0.34.
 
-New parameters are unguarded between their writing and their hash if Muon or flags change them outside the kernel, and so is a model while it is loaded.
+**Open.** A model is unguarded while it is loaded: `test_a_bit_that_flips_while_a_model_is_loaded_reaches_no_hash` is a strict expected failure. No fix was tried. It would have to carry the sums through the steps that are replayed between the stripes of a checkpoint. New parameters are also unguarded between their writing and their hash if Muon or flags change them outside the kernel, which no test shows.
 
 **Test.** `test_a_bit_that_flips_in_any_array_of_the_model_reaches_no_hash` in `tests/node/test_engine.py`.

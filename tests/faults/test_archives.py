@@ -195,3 +195,28 @@ def test_an_archive_dials_the_roll_until_it_finds_the_one_that_has_its_gap(lost,
     assert not lacking(swarm, watcher) and watcher.store.first() == 1
     swarm.wait(5)
     assert len(watcher.peer.network.links.wanted) == 2
+
+
+@pytest.mark.parametrize(
+    "dialable",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only addresses are dialled"),
+        ),
+    ],
+)
+def test_an_archive_finds_its_gap_at_one_behind_nat(dialable, monkeypatch):
+    monkeypatch.setattr(links, "HOSTS", 2)
+    monkeypatch.setattr(upkeep, "HISTORY_STEPS", 8)
+    swarm = WatchedSwarm(8, rules={"checkpoint_steps": 4})
+    swarm.archive = True
+    holder = swarm.join(Profile(dialable=dialable))
+    swarm.advance(50, [holder])
+    for each in swarm.hosts:
+        each.profile.gradient_seconds = 5
+    watcher = swarm.join(Profile(dialable=False))
+    watcher.peer.ctx.options = dataclasses.replace(watcher.peer.ctx.options, watching=True)
+    swarm.advance(3, [watcher])
+    assert swarm.run_until(lambda: set(lacking(swarm, watcher)) <= set(lacking(swarm, holder)), 200)

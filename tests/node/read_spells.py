@@ -95,12 +95,13 @@ def losses(chore, sound, home, before):
 
 
 def main(name, sound, place):
+    name, _, file = name.partition(":")  # Then only that file's reads fail.
     chore, home = globals()[name], Home(place)
 
     def attempt(first, count):
         shutil.rmtree(place, ignore_errors=True)
         shutil.copytree(sound, place)
-        spell(bytes(place), first, count)
+        spell(bytes(place / file), first, count)
         with suppress(OSError, Invalid, UserError):
             chore(home)
         return spell(b"", 0, 0)

@@ -8,9 +8,11 @@ import pytest
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Diverged, UserError
+from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import simulation
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import failures, updates
+from swarmgrad.node.compute.checkpoints import Checkpoint
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules.order import seeds
 from swarmgrad.protocol.sync import stripes
@@ -281,3 +283,19 @@ def test_an_only_member_computes_its_first_parameters_again_if_one_piece_is_lost
     swarm.restart([host])
     swarm.advance(3, [host])
     assert host.store.has(piece)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a model is guarded only once it is loaded")
+def test_a_bit_that_flips_while_a_model_is_loaded_reaches_no_hash(monkeypatch):
+    def load_and_flip(checkpoint, advance, assemble=Checkpoint.assemble):
+        monkeypatch.undo()
+        model, right = assemble(checkpoint, advance)
+        model.arrays[1].view(np.uint8)[-2] ^= 0x40
+        return model, right
+
+    swarm = WatchedSwarm(1, options={"floats": 3001}, rules={"checkpoint_steps": 8})
+    swarm.advance(11, swarm.hosts)
+    monkeypatch.setattr(Checkpoint, "assemble", load_and_flip)
+    swarm.restart(swarm.hosts)
+    swarm.advance(4, swarm.hosts)
+    assert swarm.step >= 15

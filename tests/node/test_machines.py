@@ -87,3 +87,9 @@ def test_a_peer_maps_its_model_unless_its_whole_forecast_fits(monkeypatch):
     for share, is_mapped in (1.05, True), (1.4, False):
         monkeypatch.setattr(capacity, "free_memory", lambda share=share: share * least)
         assert capacity.fit_memory(run, Settings()).mapped == is_mapped
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the forecast leaves something out")
+def test_the_forecast_covers_what_a_real_member_of_four_has_taken_with_mapped_files():
+    run = WatchedSwarm(1, floats=20_000_000).run
+    assert int(capacity.whole_memory(run, Settings(mapped=True)).split()[1]) >= 553

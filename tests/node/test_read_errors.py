@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from swarmgrad.lab.local.sites import Loopback
+from swarmgrad.node.marks import INNER
 
 HERE = Path(__file__).parent
 CHORES = "start", "patrol", "mend_a_block", "follow", "shelve_under_a_stale_limit", "repair", "prune"
@@ -43,7 +44,7 @@ def folder(tmp_path_factory):
 
 
 @pytest.mark.real
-@pytest.mark.parametrize("chore", CHORES)
+@pytest.mark.parametrize("chore", [*CHORES, f"start:{INNER}"])
 def test_no_spell_of_failing_reads_loses_anything(folder, tmp_path, chore):
     line = [sys.executable, HERE / "read_spells.py", chore, folder / "home", tmp_path.resolve() / "copy"]
     environment = os.environ | {"LD_PRELOAD": str(folder / "shim.so"), "PYTHONPATH": str(folder)}

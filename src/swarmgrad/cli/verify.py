@@ -16,6 +16,8 @@ from swarmgrad.node.migration.procedure import (
     open_source,
     verify_unmigrated,
 )
+from swarmgrad.node.storage.rescue import blaming_reads_first
+from swarmgrad.node.storage.store import DATABASE
 from swarmgrad.node.succession.descent import Handover, check_descent
 from swarmgrad.protocol.types.jobs import Plan
 from swarmgrad.protocol.types.run import FORMAT
@@ -29,7 +31,8 @@ def configure(parser: ArgumentParser) -> None:
 def run(arguments: Namespace) -> None:
     home = Home(arguments.home)
     is_old = needs_migration(home)
-    report, earlier = verify_unmigrated(home) if is_old else verify(home), check_old_ledgers(home)
+    with blaming_reads_first(home.path / DATABASE):
+        report, earlier = verify_unmigrated(home) if is_old else verify(home), check_old_ledgers(home)
     earlier += [Checked(FORMAT, old.steps, old.blocks) for old in report.earlier]
     check_earlier_steps(home, [old.steps for old in earlier])
     handovers = check_descent(home, open_source)

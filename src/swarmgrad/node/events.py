@@ -10,11 +10,13 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from swarmgrad.node.sectors import open_despite_errors, read_despite_errors
+from swarmgrad.node.sectors import has_bad_sector, open_despite_errors, read_despite_errors
 
 ROTATE_BYTES, VOLUNTEERS_BYTES = 64 << 20, 2 << 20
 SUMMARY_BYTES = 256 << 10
 KEPT_ERRORS = 8
+POSTPONEMENTS = 8
+"""While reads fail, a file of the log grows so many times by an equal part, to twice its limit."""
 T = TypeVar("T")
 _LASTING = re.compile(rb'^\{"event":"(?:loss|continued|rival|batch_failed)".*', re.MULTILINE)
 _HOLDINGS = re.compile(
@@ -152,6 +154,11 @@ def summarize(path: Path, dropped: bytes) -> None:
     draft.replace(target)
 
 
+def cannot_be_read(path: Path) -> bool:
+    """Whether turning the log over now would lose lines that may be sound."""
+    return any(part.exists() and has_bad_sector(part) for part in (summary(path), older(path)))
+
+
 def _thinned(events: list[Event], stride: int) -> Iterator[Event]:
     """The lowest loss stays, since it names the step that pruning spares. So do any signers' last rivals."""
     losses = (event for event in events if isinstance(event.get("loss"), float))
@@ -185,6 +192,7 @@ class EventLog:
     def __init__(self, path: Path, room: int = 0) -> None:
         """It is kept short if it has only a limited `room`."""
         self._path, self._most = path, file_limit(room)
+        self._due, self._postponed = self._most, 0
         self._file = self._open()
         self._size = os.fstat(self._file).st_size
         with open_despite_errors(path) as file:
@@ -202,13 +210,20 @@ class EventLog:
             self._size += len(line)
             if name in _SYNCED:
                 self._sync()
-            if self._size > self._most:
-                with suppress(OSError):
-                    summarize(self._path, read_despite_errors(older(self._path)))
-                self._path.replace(older(self._path))
-                old, self._file, self._size = self._file, self._open(), 0
-                os.close(old)
+            if self._size > self._due:
+                self._turn_over()
         return event
+
+    def _turn_over(self) -> None:
+        with suppress(OSError):
+            if self._postponed < POSTPONEMENTS and cannot_be_read(self._path):
+                self._due, self._postponed = self._size + self._most // POSTPONEMENTS, self._postponed + 1
+                return
+            summarize(self._path, read_despite_errors(older(self._path)))
+        self._path.replace(older(self._path))
+        old, self._file, self._size = self._file, self._open(), 0
+        self._due, self._postponed = self._most, 0
+        os.close(old)
 
     def _sync(self) -> None:
         os.fsync(self._file)

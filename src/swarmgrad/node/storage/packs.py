@@ -125,8 +125,10 @@ class Packs:
 
     def _take_back(self, path: Path, size: int) -> None:
         with suppress(Invalid, struct.error):
-            if not self._readonly and (pack := _load(path)).is_sound():
-                self._add(replace(pack, path=path.replace(path.with_suffix(_FINISHED))))
+            if (pack := _load(path)).is_sound():
+                # A reader uses it where it is, since no start comes to an earlier run's packs.
+                named = path if self._readonly else path.replace(path.with_suffix(_FINISHED))
+                self._add(replace(pack, path=named))
                 return self._forget_stray(path)
         with self._lock:
             self._strays[path] = size

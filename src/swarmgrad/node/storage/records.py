@@ -204,6 +204,21 @@ class Records:
             for table, row in _readable_rows(damaged):
                 database.execute(f"INSERT OR REPLACE INTO {table} VALUES (?, ?, ?)", row)
 
+    def complete_from(self, earlier: Path) -> None:
+        """Take over the blocks of a database that was moved aside, unless this ledger has parted from it.
+
+        Each block names the one before, so it is enough that they agree where the shorter one ends.
+        """
+        with self._writing() as database:
+            checksums = {row[0]: row[1] for table, row in _readable_rows(earlier) if table == "ledger"}
+            end = min(_height(database), max(checksums, default=0))
+            own = database.execute("SELECT checksum FROM ledger WHERE height = ?", (end,)).fetchall()
+            if not end or own == [(checksums.get(end),)]:
+                cast_suspicion(self._path)
+                self.suspect = True
+                blocks = (row for table, row in _readable_rows(earlier) if table == "ledger")
+                database.executemany("INSERT OR IGNORE INTO ledger VALUES (?, ?, ?)", blocks)
+
     def truncate(self, from_height: int) -> None:
         with self._writing() as database:
             database.execute("DELETE FROM ledger WHERE height >= ?", (from_height,))

@@ -2,6 +2,7 @@
 
 SQLite reports a failed read as damage. So the verdict and the salvage are both taken from a copy, of which
 every byte has been read. Only `despite_errors`, which is the owner's word, gives up on a bad sector.
+Even then each start tries the old file again, and takes back its blocks once it can read them all.
 """
 
 import errno
@@ -22,6 +23,8 @@ _PAGE_COUNT = slice(28, 32)
 _PAGE_SIZE = slice(16, 18)
 _CONTENTS = "", "-wal"
 _SUFFIXES = *_CONTENTS, "-shm"
+_UNREAD = ".unread"
+"""An empty file of this suffix stands beside a database of which the salvage could not read every byte."""
 _MOST_BAD_SECTORS = 0.5
 """If a larger share of a database cannot be read, it is the drive or its cable that has failed."""
 
@@ -44,14 +47,30 @@ def open_or_rescue(database: Path, *, despite_errors: bool = False) -> Records:
         if unfinished.exists():
             for damaged in (kept := _kept(database)):
                 # An earlier rescue has dealt with the bad sectors of all but the last.
-                with _copied(damaged, copy, despite_errors or damaged != kept[-1]):
+                with _copied(damaged, copy, despite_errors or damaged != kept[-1]) as is_whole:
                     _salvage(records, copy)
+                if not is_whole:
+                    Path(f"{damaged}{_UNREAD}").touch()
             cast_suspicion(database)
             unfinished.unlink()
             sync_directory(database.parent)
             records.suspect = records.created = True
+        for damaged in _partly_read(database):
+            with suppress(OSError, Invalid):
+                _take_back(records, damaged, copy)
         opened.pop_all()
     return records
+
+
+def _partly_read(database: Path) -> list[Path]:
+    return [damaged for damaged in _kept(database) if Path(f"{damaged}{_UNREAD}").exists()]
+
+
+def _take_back(records: Records, damaged: Path, copy: Path) -> None:
+    if not any(map(has_bad_sector, _files(damaged))):
+        with _copied(damaged, copy, despite_errors=False):
+            records.complete_from(copy)
+        Path(f"{damaged}{_UNREAD}").unlink()
 
 
 def _try_opening(database: Path, *, readonly: bool) -> Records | None:
@@ -85,16 +104,19 @@ def _is_damaged(database: Path, copy: Path, despite_errors: bool) -> bool:
 
 
 @contextmanager
-def _copied(database: Path, copy: Path, despite_errors: bool) -> Iterator[None]:
+def _copied(database: Path, copy: Path, despite_errors: bool) -> Iterator[bool]:
+    """Gives whether every byte has been read."""
     _delete(copy)
     try:
+        is_whole = True
         for file in _files(database):
             target = Path(f"{copy}{file.name.removeprefix(database.name)}")
             with open_despite_errors(file) as source, target.open("wb") as opened:
                 shutil.copyfileobj(source, opened)
                 if source.raw.zeroed and not despite_errors:
                     raise Unreadable(file)
-        yield
+                is_whole &= not source.raw.zeroed
+        yield is_whole
     finally:
         _delete(copy)
 
@@ -118,6 +140,17 @@ def _salvage(records: Records, copy: Path) -> None:
 def _delete(scratch: Path) -> None:
     for suffix in *_SUFFIXES, SUSPECT:
         Path(f"{scratch}{suffix}").unlink(missing_ok=True)
+
+
+@contextmanager
+def blaming_reads_first(database: Path) -> Iterator[None]:
+    """For a reader, which may meet a failed read as damage."""
+    try:
+        yield
+    except Invalid as error:
+        for file in filter(has_bad_sector, _files(database)):
+            raise Unreadable(file) from error
+        raise
 
 
 def is_lost(database: Path, *, despite_errors: bool = False) -> bool:
@@ -144,7 +177,8 @@ def _opens(database: Path) -> bool:
 
 def rescue_if_damaged(database: Path, *, despite_errors: bool = False) -> bool:
     """For one who holds the folder. Returns whether it was rescued, and so has lost its votes."""
-    if Path(f"{database}.rescuing").exists() or (database.exists() and not _opens(database)):
+    is_unfinished = Path(f"{database}.rescuing").exists() or _partly_read(database)
+    if is_unfinished or (database.exists() and not _opens(database)):
         cast_suspicion(database)
         with closing(open_or_rescue(database, despite_errors=despite_errors)) as records:
             return records.created
