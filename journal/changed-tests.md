@@ -929,3 +929,23 @@ A second reader found the changes to `test_odd_fields.py` and for the list of fo
 | `test_wire.py` | A field has a new name | As strict, says a second reader |
 | `test_attacks.py` | The new attack `flicker` is left out, since it acts only without crews | No earlier case is lost, says a second reader |
 | `test_floods_of_members.py`, junk mail | A relay may send a third of a home line, where it was half | Only the bound is lower. No second reader has seen it |
+
+Two second readers found these as strict as before, and the tests of retired folders stricter.
+
+## The other changes for release 0.6.0
+
+Each was read by a model that had not made it.
+
+| Test | Change | Second reading |
+|---|---|---|
+| `test_last_copies.py`, a source that stays | The other members have tiny disks, so that the source holds last copies | As strict |
+| `test_each_file_damaged.py` | It follows the advice to run `--repair` once for an unreadable sector | Weaker only by that intended step |
+| `test_shelf.py`, the limit | The trim to a lower limit first has the owner's permission | As strict |
+| `test_attacks_on_costs.py`, `test_wire.py`, `test_attacks.py` | They follow the new store of early messages, a new name and a new attack | As strict |
+| `test_hf_recipes.py`, `test_hf_exports.py` | They follow the new checks of templates and exports | One was weaker, and was tightened again |
+| `test_successor_chains.py`, a folder that lacks steps | It asks for a step that the folder cannot reach, since a held one is now allowed | As strict |
+| `test_script_loop.py`, and scripts without a loop | Remarks became refusals, and loopless scripts set `without_loop` | Stricter, or unchanged |
+| `test_float64_like_pytorch.py`, `exact/test_founding.py` | Custom tasks are not widened unasked | As strict |
+| `parity/` | Spectral norm was removed, since `init` refuses it | Weaker, since stored runs still train it. It was restored |
+| `test_amend_races.py` | One test ends where it paused, and one withdraws before its second pause | The same races and demands |
+| `test_new_runs.py`, an archive that is behind | It failed by chance, and now reads the last step from the ledger in place of the log | As strict |
