@@ -949,3 +949,5 @@ Each was read by a model that had not made it.
 | `parity/` | Spectral norm was removed, since `init` refuses it | Weaker, since stored runs still train it. It was restored |
 | `test_amend_races.py` | One test ends where it paused, and one withdraws before its second pause | The same races and demands |
 | `test_new_runs.py`, an archive that is behind | It failed by chance, and now reads the last step from the ledger in place of the log | As strict |
+| `promises/checker/archives.py`, `one-weight` | Rounds are divided by the crews that are there | Weaker, since it trusted the product's divisor. It was replaced by a check that derives it |
+| `protocol/bench.py` | Benches begin at revision 2, with the run id of revision 1, so that seeded tests keep their draws | As strict. The test of quick uplinks passes only for some draws, also in 0.5.0 |
