@@ -6,6 +6,7 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
+- [`leave` does not check the earlier runs that a folder keeps](leave-ignores-earlier-runs.md)
 - [A large swarm crawls at night although an honest quorum is awake (ST1)](grid-loses-the-nights-quorum.md)
 - [Two members with addresses that cannot reach each other slow the run (NE3)](unlinked-pair-gets-no-relay.md)
 - [Batches come too late from a source behind NAT (PO2)](source-behind-nat-starves-crews.md)

@@ -166,3 +166,9 @@ def test_a_successor_is_not_blamed_where_its_sources_task_is_not_installed(colle
     assert "Checked that run" in collective.succeed("verify", lone.home.path)
     (collective.folder / "ramp.py").unlink()
     assert "Did not check that run" in collective.succeed("verify", lone.home.path)
+
+
+def test_a_leave_names_the_earlier_runs_that_nobody_has_vouched_for(home, cli, monkeypatch):
+    monkeypatch.setattr("swarmgrad.cli.join.run", lambda _: None)
+    (earlier,) = home.glob("earlier/*")
+    assert f"Keep {earlier}" in cli("leave", "--home", home)

@@ -4,6 +4,8 @@ from argparse import ArgumentParser, Namespace
 
 from swarmgrad.cli import join
 from swarmgrad.cli.options import add_home
+from swarmgrad.node.succession.lineage import held_runs
+from swarmgrad.terminal import say
 
 
 def configure(parser: ArgumentParser) -> None:
@@ -19,3 +21,5 @@ def run(arguments: Namespace) -> None:
     arguments = usual.parse_args([], arguments)
     arguments.for_good = arguments.temporary = True
     join.run(arguments)
+    for kept in held_runs(arguments.home):
+        say(f"Keep {kept.path} if anybody wants that earlier run, since no member was asked for a copy.")
