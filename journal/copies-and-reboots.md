@@ -28,4 +28,4 @@ A copy of a retired folder is a move, and does not count.
 
 ## What it misses
 
-A disk image keeps the inode. So does a backup that is copied into the existing files, and a file system may hand out the same number again.
+A disk image keeps the inode. So does a backup that is copied into the existing files. A file system may hand out the same number again, which [its generation shows](bugs/restored-files-reuse-inodes.md), unless the file system reports none.

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from msgspec import structs
 
-from swarmgrad.errors import describe
+from swarmgrad.errors import UserError, describe
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.node import marks
@@ -20,6 +20,7 @@ from swarmgrad.node.compute.history import WAL_RECORD
 from swarmgrad.node.home import Home
 from swarmgrad.node.marks import INNER, Marks
 from swarmgrad.node.setup.founding import settle
+from swarmgrad.node.storage.mounts import file_system
 from swarmgrad.node.storage.store import DATABASE, Store
 from swarmgrad.node.succession.lineage import earlier
 from swarmgrad.node.succession.swap import install, swap
@@ -335,3 +336,32 @@ def test_a_restored_folder_is_told_from_one_that_was_rebooted_renamed_or_retired
     marks_of(renamed).retire(renamed.path)
     moved = Home(shutil.copytree(renamed.path, tmp_path / "moved"))
     assert not marks_of(restored).is_copy and not marks_of(moved).is_copy
+
+
+def restore_into_the_freed_inode(path, prepare):
+    """`prepare` comes before each attempt, since another process may take that inode first."""
+    for _ in range(100 if file_system(path) == "ext4" else 0):
+        prepare()
+        before, content = path.stat(), path.read_bytes()
+        path.unlink()
+        path.touch(before.st_mode)
+        path.write_bytes(content)
+        if path.stat().st_ino == before.st_ino:
+            return
+    pytest.skip("this file system is not known to reuse inodes and count their generations")
+
+
+def test_a_restored_mark_is_a_copy_although_it_has_the_deleted_ones_number(home):
+    vote(home, 1)
+    restore_into_the_freed_inode(home.path / INNER, lambda: marks_of(home).resumed(0))
+    assert marks_of(home).is_copy
+
+
+def test_a_retired_folders_copy_starts_although_it_has_the_originals_numbers(home):
+    def retire():
+        marks_of(home).retire(home.path)
+        with pytest.raises(UserError, match="was retired"):
+            marks_of(home).refuse_if_retired()
+
+    restore_into_the_freed_inode(home.key_file, retire)
+    marks_of(home).refuse_if_retired()

@@ -44,7 +44,9 @@ RETIRED = f"{DATABASE}.retired"
 """It names the original, so that a copy can tell that it is one. Whoever retires a folder may not see its
 peer's outer mark, as with sudo."""
 INODE = f"{DATABASE}.inode"
-"""That of the inner mark. A backup keeps this number, and gives the mark another."""
+"""That of the inner mark. A backup keeps this note, and gives the mark another inode."""
+_GET_GENERATION = 0x80087601
+"""Linux's FS_IOC_GETVERSION."""
 _POSITION = struct.Struct("<4q")
 """The inner mark is smaller than a sector and of one size, so it is rewritten in place and needs no room."""
 ORPHAN_SECONDS = 3600
@@ -246,7 +248,7 @@ class Marks:
         """Whether the folder was restored or copied without `retire`. A disk's image does not show that."""
         folder = self._home.path
         with suppress(OSError):
-            return (folder / INODE).read_bytes() != _inode(folder) and not (folder / RETIRED).exists()
+            return (folder / INODE).read_bytes() != _inode(folder / INNER) and not (folder / RETIRED).exists()
         return False
 
     @property
@@ -289,7 +291,7 @@ class Marks:
     @property
     def _original(self) -> bytes:
         """Two inodes, so that no copy has them by chance. A device's number may change at a reboot."""
-        return struct.pack("<2Q", self._folder[1], self._home.key_file.stat().st_ino)
+        return _inode(self._home.path) + _inode(self._home.key_file)
 
     def _inner(self, vote: Vote) -> bytes:
         return _marked(self._name, _POSITION.pack(*vote))
@@ -311,12 +313,19 @@ class Marks:
         _write_outers(self.outers, mark)
 
 
-def _inode(folder: Path) -> bytes:
-    return b"%d" % (folder / INNER).stat().st_ino
+def _inode(path: Path) -> bytes:
+    """With its generation, if the disk keeps one. A restored file often gets a deleted one's number."""
+    descriptor, generation = os.open(path, os.O_RDONLY), bytearray(8)
+    try:
+        with suppress(OSError):
+            fcntl.ioctl(descriptor, _GET_GENERATION, generation)
+        return struct.pack("<Q", os.fstat(descriptor).st_ino) + generation
+    finally:
+        os.close(descriptor)
 
 
 def _note_inode(folder: Path) -> None:
-    write_durably(folder / INODE, _inode(folder))
+    write_durably(folder / INODE, _inode(folder / INNER))
 
 
 def _name(run_id: bytes, key: bytes) -> bytes:
