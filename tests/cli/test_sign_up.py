@@ -8,11 +8,13 @@ import subprocess
 import sys
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 from urllib.error import HTTPError
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
+from swarmgrad.cli.main import main
 from swarmgrad.signup import UserError, has_lapsed, invitation
 
 PAGE = Path(__file__).parents[2] / "examples/signup.py"
@@ -153,6 +155,18 @@ def test_nor_while_the_organizers_running_peer_has_not_told_the_ledger(collectiv
     organizer.process.send_signal(signal.SIGCONT)
     organizer.advances(50)
     collective.join("member", cli(*words)).takes_part()
+
+
+def test_an_interrupted_wait_for_a_block_leaves_no_unprinted_invitation(collective, cli, monkeypatch):
+    collective.found()
+    words = "invite", "--home", collective.folder / "organizer"
+    cli(*words, "--delegate")
+    collective.join("organizer").takes_part().process.send_signal(signal.SIGSTOP)
+    with monkeypatch.context() as interrupted:
+        clock = SimpleNamespace(monotonic=lambda: 0, sleep=Mock(side_effect=KeyboardInterrupt))
+        interrupted.setattr("swarmgrad.cli.invite.time", clock)
+        assert main([*map(str, words), "--count", "30"])
+    assert "Withdrew 0," in cli(*words, "--withdraw-unused")
 
 
 @pytest.mark.parametrize("end", ["revoked", "all withdrawn", "successor"])

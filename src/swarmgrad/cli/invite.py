@@ -176,7 +176,7 @@ def _issue(home: Home, view: View, count: int) -> list[Secret]:
         )
     secrets, record = register.issue(home, view, count), register.read_register(home)
     if is_contested:
-        _await_places(home, secrets)
+        _await_places(home, view, secrets)
     members = len(roll.members(state))
     planned = max(members + len(register.unused(view, record)), roll.planned_size(rules, state))
     if (needed := seats.floor(rules, Census(planned, frozenset()))) > members + 1:
@@ -199,20 +199,23 @@ def _view(home: Home) -> View:
         return reader.view()
 
 
-def _await_places(home: Home, secrets: Sequence[Secret]) -> None:
+def _await_places(home: Home, view: View, secrets: Sequence[Secret]) -> None:
     """Until a block keeps room for these invitations. If none does, they are taken back unprinted."""
     deadline, number = time.monotonic() + BLOCK_SECONDS, secrets[0].issued
-    while (view := _view(home)).state.admission.issued < number and time.monotonic() < deadline:
-        time.sleep(LOOK_SECONDS)
-    known = view.state.admission
-    if known.issued < number or known.unused > roll.room(view.rules, view.state):
+    try:
+        while (view := _view(home)).state.admission.issued < number and time.monotonic() < deadline:
+            time.sleep(LOOK_SECONDS)
+        known = view.state.admission
+        if known.issued < number or known.unused > roll.room(view.rules, view.state):
+            raise UserError(
+                "no block has kept the places of these invitations from a sign-up key, so none was issued: "
+                "retry while the run makes blocks and your peer is not on a break"
+            )
+    except BaseException:  # After Ctrl-C too, or newcomers would wait for people who were never invited.
         with register.editing(home) as record:
             for secret in secrets:
                 register.withdraw(view, record, Identity(secret.seed).key, number)
-        raise UserError(
-            "no block has kept the places of these invitations from a sign-up key, so none was issued: "
-            "retry while the run makes blocks"
-        )
+        raise
 
 
 def _withdraw(home: Home, words: Sequence[str] | None) -> None:
