@@ -17,6 +17,8 @@ The tests are `test_copies_do_not_resume_on_each_others_word` and the one before
 Each of its machines has the same disk, an empty memory and the same clock in both histories, and hears only the rest of that quorum. So any rule does the same in both, and is wrong in one.
 A rule that waits for every voter after a reboot would prevent B. But it would also stop A, and one absent or hostile voter could then halt the run until the owners of a quorum had each given `--moved`. If all voters are restored, even that rule fails. Only a counter that no restore can set back would tell the histories apart, and volunteers' machines offer none.
 
+The archives that were made for a move, after `retire`, count as such images. They must start unaided the first time, and nothing in them changes when they do. An independent test restored a pair from them later, and 20 saved steps got a second hash. `test_the_archive_of_a_move_is_a_copy_when_it_is_restored_again` in tests/node/test_marks.py is expected to fail.
+
 It takes at least two machines, because a single voter never vouches for itself after a reboot. When a voter with later steps returns, [the fork is reported](rival-ledger-unnoticed.md).
 
 **Test.** `test_a_swarm_whose_disks_all_go_back_at_a_reboot_does_not_resume_from_there` in tests/faults/test_old_disks.py, which is expected to fail. So is `test_a_quorum_of_disk_images_does_not_resume_while_the_last_voter_sleeps`, which is history B. History A is `test_a_swarm_resumes_unaided_after_all_its_machines_reboot_twice`.

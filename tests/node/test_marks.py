@@ -365,3 +365,12 @@ def test_a_retired_folders_copy_starts_although_it_has_the_originals_numbers(hom
 
     restore_into_the_freed_inode(home.key_file, retire)
     marks_of(home).refuse_if_retired()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/old-disks-as-witnesses.md")
+def test_the_archive_of_a_move_is_a_copy_when_it_is_restored_again(home, tmp_path):
+    vote(home, 1)
+    marks_of(home).retire(home.path)
+    vote(Home(shutil.copytree(home.path, tmp_path / "moved")), 2)
+    shutil.rmtree(tmp_path / "memory")
+    assert marks_of(Home(shutil.copytree(home.path, tmp_path / "restored"))).is_copy
