@@ -951,3 +951,6 @@ Each was read by a model that had not made it.
 | `test_new_runs.py`, an archive that is behind | It failed by chance, and now reads the last step from the ledger in place of the log | As strict |
 | `promises/checker/archives.py`, `one-weight` | Rounds are divided by the crews that are there | Weaker, since it trusted the product's divisor. It was replaced by a check that derives it |
 | `protocol/bench.py` | Benches begin at revision 2, with the run id of revision 1, so that seeded tests keep their draws | As strict. The test of quick uplinks passes only for some draws, also in 0.5.0 |
+| `test_floods_of_members.py`, junk mail | The bound fell from half of a line to a third | Stricter |
+| `test_addresses.py` | A public name at 127.0.1.1 is on the internet, and a local name keeps the old answer | As strict |
+| `test_invited.py`, an expected failure | Replaced by a test of `invite` in `test_sign_up.py`, since no line is printed until the race is decided | Narrower, since no sign-up takes the last place in it |
