@@ -116,14 +116,19 @@ class Case:
 
 
 _FAR = Case(peers=1000, steps=30, mbit=(0, 0), delay_ms=(40, 40), gradient_seconds=(1.5, 2.5))
+_THIN = Case(floats=1_000_000, steps=40, mbit=(2, 10), nat=0.85)
+_UNEVEN = Case(
+    peers=150, floats=4_000_000, mbit=(20, 20), mbit_sigma=1.2, gradient_seconds=(0.2, 0.2),
+    gradient_sigma=0.8, nat=0.85, attack="mixed", hostile=0.15, day_seconds=60 / TURNOVER,
+)  # fmt: skip
 CASES = {
     "home": Case(),
     "home-nat": Case(nat=0.85),
     "home-attacked": Case(nat=0.85, hostile=0.15),
-    "uneven": Case(
-        peers=150, floats=4_000_000, mbit=(20, 20), mbit_sigma=1.2, gradient_seconds=(0.2, 0.2),
-        gradient_sigma=0.8, nat=0.85, attack="mixed", hostile=0.15, day_seconds=60 / TURNOVER,
-    ),
+    "thin": _THIN,
+    "thin-attacked": replace(_THIN, attack="unpunishable", hostile=0.15, day_seconds=60 / TURNOVER),
+    "uneven": _UNEVEN,
+    "uneven-far": replace(_UNEVEN, gradient_seconds=(1, 1), delay_ms=(20, 400)),
     "far": _FAR,
     "far-attacked": replace(_FAR, attack="mixed", hostile=0.15, stragglers=0.1, churn=0.05, blackout=0.02),
     "collective": Case(
