@@ -41,6 +41,7 @@ class Sync:
         self._timer = ctx.forever.child()
         self._reading: set[PeerId] = set()
         self._heights: dict[PeerId, int] = {}
+        self._greatest_height = 0
         self._followers: dict[PeerId, int] = {}
         """Who waits for which block that I have not saved yet."""
         self._served: dict[PeerId, int] = {}
@@ -97,11 +98,14 @@ class Sync:
         return self._ahead.get(peer, 0) > self._ctx.view.height
 
     def is_abreast(self, chosen: Collection[PeerId]) -> bool:
-        return bool(self._witnessed(chosen)) and not self.is_behind(chosen)
+        has_witness = not self._heights.keys().isdisjoint(chosen) or bool(self._witnessed(chosen))
+        return has_witness and not self.is_behind(chosen)
 
     def is_behind(self, chosen: Collection[PeerId]) -> bool:
         """Most of these, when they last said, were far ahead. Until one has said, I am neither."""
-        return self.lag(chosen) > NEAR_BLOCKS
+        # A peer asks this after each status, and a relay has the heights of a thousand.
+        is_anybody_ahead = self._greatest_height > self._ctx.view.height + NEAR_BLOCKS
+        return is_anybody_ahead and self.lag(chosen) > NEAR_BLOCKS
 
     def lag(self, chosen: Collection[PeerId]) -> int:
         """By how many blocks most of these were ahead."""
@@ -123,7 +127,7 @@ class Sync:
         return [height for peer, height in self._heights.items() if peer in asked]
 
     def hear(self, peer: PeerId, height: int, *, chosen: bool) -> None:
-        self._heights[peer] = height
+        self._heights[peer], self._greatest_height = height, max(height, self._greatest_height)
         if height > self._ctx.view.height:
             self.notice(peer, height, chosen=chosen)
 
