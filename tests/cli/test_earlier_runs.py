@@ -168,7 +168,20 @@ def test_a_successor_is_not_blamed_where_its_sources_task_is_not_installed(colle
     assert "Did not check that run" in collective.succeed("verify", lone.home.path)
 
 
-def test_a_leave_names_the_earlier_runs_that_nobody_has_vouched_for(home, cli, monkeypatch):
+@pytest.mark.parametrize(
+    ("archive", "step", "is_owed"),
+    [(False, 12, False), (False, 11, True), (False, 4, True), (True, 12, True)],
+)
+def test_a_leave_fails_while_an_earlier_run_may_have_the_last_copy_of_a_step(
+    collective, cli, monkeypatch, archive, step, is_owed
+):
+    collective.found(steps=12)
+    peer = collective.join("organizer", "--archive" if archive else "--no-archive")
+    assert peer.wait() == 0
+    (more := collective.folder / "more.toml").write_text('name = "test"\nsteps = 30\n')
+    collective.succeed("init", more, "--from", peer.home, "--at-step", step)
     monkeypatch.setattr("swarmgrad.cli.join.run", lambda _: None)
-    (earlier,) = home.glob("earlier/*")
-    assert f"Keep {earlier}" in cli("leave", "--home", home)
+    (earlier,) = peer.home.glob("earlier/*")
+    assert str(earlier) in cli("leave", "--home", peer.home, fails=is_owed)
+    earlier.rename(collective.folder / "kept")
+    cli("leave", "--home", peer.home)

@@ -140,7 +140,7 @@ def test_a_retired_folder_of_the_only_voter_does_not_go_on(collective):
         assert refuses(collective.join("organizer"))
 
 
-def test_retired_originals_do_not_vouch_for_each_other_and_their_copies_go_on(collective):
+def test_retired_originals_do_not_vouch_for_each_other_and_nor_do_their_copies(collective):
     collective.found(min_peers=2)
     (invitation,) = collective.invite()
     peers = collective.join("organizer"), collective.join("member", invitation).takes_part()
@@ -151,7 +151,10 @@ def test_retired_originals_do_not_vouch_for_each_other_and_their_copies_go_on(co
         shutil.copytree(peer.home, f"{peer.home} moved")
         reboot(peer.home)
     assert all(map(refuses, [collective.join("organizer"), collective.join("member")]))
-    for copy in [collective.join("organizer moved"), collective.join("member moved")]:
+    first, second = collective.join("organizer moved"), collective.join("member moved")
+    assert waits(first) and waits(second)
+    kill(first)
+    for copy in collective.join("organizer moved", "--moved"), second:
         copy.advances()
 
 

@@ -334,8 +334,7 @@ def test_a_restored_folder_is_told_from_one_that_was_rebooted_renamed_or_retired
     assert marks_of(restored).is_copy and not marks_of(renamed).is_copy
     marks_of(restored).resumed(0)
     marks_of(renamed).retire(renamed.path)
-    moved = Home(shutil.copytree(renamed.path, tmp_path / "moved"))
-    assert not marks_of(restored).is_copy and not marks_of(moved).is_copy
+    assert not marks_of(restored).is_copy and not marks_of(renamed).is_copy
 
 
 def restore_into_the_freed_inode(path, prepare):
@@ -367,9 +366,11 @@ def test_a_retired_folders_copy_starts_although_it_has_the_originals_numbers(hom
     marks_of(home).refuse_if_retired()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/old-disks-as-witnesses.md")
-def test_the_archive_of_a_move_is_a_copy_when_it_is_restored_again(home, tmp_path):
+@pytest.mark.parametrize("is_noted", [True, False], ids=["this release", "an earlier one"])
+def test_the_archive_of_a_move_is_a_copy_when_it_is_restored_again(home, tmp_path, is_noted):
     vote(home, 1)
+    if not is_noted:
+        (home.path / marks.INODE).unlink()
     marks_of(home).retire(home.path)
     vote(Home(shutil.copytree(home.path, tmp_path / "moved")), 2)
     shutil.rmtree(tmp_path / "memory")

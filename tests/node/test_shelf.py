@@ -8,7 +8,7 @@ import pytest
 from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import UserError
-from swarmgrad.node.storage import files
+from swarmgrad.node.storage import borrowed, files
 from swarmgrad.node.storage.shelf import SHED, Shelf, is_right, room_for
 from swarmgrad.protocol.core_jobs import LayOut, ListData, Shelve
 from swarmgrad.protocol.types.run import TaskSpec
@@ -115,19 +115,43 @@ def test_a_limit_under_what_the_shelf_holds_deletes_no_shard(source, tmp_path, l
     assert shelf.perform(ListData()) == set(spec.shard_names[1:])
 
 
-def test_a_file_that_the_task_must_have_displaces_no_more_than_its_size(source, tmp_path):
+@pytest.mark.parametrize("held", [1, 10])
+def test_a_file_that_the_task_must_have_displaces_no_last_copy(source, tmp_path, held):
     spec, (shelf, fetch, _) = source[0], volunteer(source, folder := tmp_path / "mine")
-    for name in spec.shards[1:]:
+    for name in spec.shards[:held]:
         fetch(name)
     shelf.share([spec], 10_000)
-    assert shelf.path(spec.shards[0]).exists() and len(list(folder.iterdir())) == len(FILES) - 1
+    for name, content in zip(spec.shards, FILES, strict=True):
+        assert shelf.path(name).resolve().read_bytes() == content and shelf.loans_were_sound()
+    assert set(filter(shelf.serve, spec.shards)) == shelf.perform(ListData()) == set(spec.shards[:held])
+    assert len(list(folder.iterdir())) == held
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limit and the task both come first")
-def test_a_file_that_the_task_must_have_displaces_no_last_copy(source, tmp_path):
+def test_nor_does_a_file_of_earlier_data_on_which_each_start_tests_the_machine(source, tmp_path):
     spec, (shelf, fetch, _) = source[0], volunteer(source, tmp_path / "mine", 10_000)
-    fetch(spec.shards[0])
-    assert shelf.path(spec.shards[1]).exists() and shelf.serve(spec.shards[0])
+    fetch(spec.shards[1])
+    shelf.perform(Shelve(Blob.of(FILES[0]), True, frozenset(), task=TaskSpec("any", shards=spec.shards[1:])))
+    assert shelf.perform(ListData()) == set(spec.shards[:2])
+
+
+def test_borrowed_files_take_little_memory_and_a_crash_leaves_none_for_good(source, tmp_path, monkeypatch):
+    monkeypatch.setattr(borrowed, "MEMORY", memory := tmp_path / "memory")
+    monkeypatch.setattr(borrowed, "IDLE_BYTES", 20_000)
+    memory.mkdir()
+    shelves = [volunteer(source, tmp_path / "mine", 42_000)[0] for _ in range(2)]
+    for shelf in shelves:
+        for name in source[0].shards:
+            assert shelf.path(name).exists() and shelf.loans_were_sound()
+            assert len(list(memory.glob("*/*"))) <= 2
+    assert all(path.exists() for path in list(map(shelf.path, source[0].shards[10:15])))
+
+
+@pytest.mark.parametrize("damage", DAMAGE)
+def test_damage_to_a_borrowed_file_is_noticed_too(source, tmp_path, damage):
+    (shelf, fetch, _), names = volunteer(source, tmp_path / "mine", 10_000), source[0].shards
+    fetch(names[0])
+    DAMAGE[damage](shelf.path(names[1]))
+    assert shelf.path(names[1]).read_bytes() == FILES[1] and not shelf.loans_were_sound()
 
 
 @pytest.mark.parametrize("was_named_earlier", [False, True])

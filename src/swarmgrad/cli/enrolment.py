@@ -20,6 +20,7 @@ from swarmgrad.node.inspect.repairing import repair
 from swarmgrad.node.marks import Marks
 from swarmgrad.node.migration.procedure import open_source
 from swarmgrad.node.net import addresses
+from swarmgrad.node.sectors import listing
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.setup.bootstrap import Asker, fetch_run
@@ -108,7 +109,7 @@ def _prepare(home: Home, arguments: Namespace, invite: Invite | None) -> None:
         invite = None
     new = not home.run_file.exists()
     limited = arguments.archive is not None or arguments.disk_gb is not None
-    if not home.settings_file.exists() and not limited and any(home.packs.glob("*")):
+    if not home.settings_file.exists() and not limited and listing(home.packs):
         raise UserError(
             f"{home.settings_file} is missing, and the default limit could prune this peer's history: "
             "restore it, or give --archive or --disk-gb with the peer's other options"

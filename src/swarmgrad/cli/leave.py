@@ -4,6 +4,7 @@ from argparse import ArgumentParser, Namespace
 
 from swarmgrad.cli import join
 from swarmgrad.cli.options import add_home
+from swarmgrad.errors import UserError
 from swarmgrad.node.succession.lineage import held_runs
 from swarmgrad.terminal import say
 
@@ -21,5 +22,12 @@ def run(arguments: Namespace) -> None:
     arguments = usual.parse_args([], arguments)
     arguments.for_good = arguments.temporary = True
     join.run(arguments)
+    from swarmgrad.node.succession.heirlooms import owed_runs  # Only `join` may be the first to load NumPy.
+
+    if owed := " and ".join(str(kept.path) for kept in owed_runs(arguments.home)):
+        raise UserError(
+            f"this peer has left, but its folder may have the last copy of an earlier run's steps: move {owed} "
+            "elsewhere before you delete the folder, with a copy of its shards, unless nobody wants those steps"
+        )
     for kept in held_runs(arguments.home):
-        say(f"Keep {kept.path} if anybody wants that earlier run, since no member was asked for a copy.")
+        say(f"{kept.path} has the history of a run that this one continues. Keep it if anybody wants that.")

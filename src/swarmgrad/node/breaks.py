@@ -13,7 +13,7 @@ from swarmgrad.errors import UserError
 from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.storage.files import write_durably
-from swarmgrad.node.storage.store import EARLIER, file_bytes, ledger_bytes
+from swarmgrad.node.storage.store import EARLIER, file_bytes, folders_of_runs, ledger_bytes
 
 DAY_MINUTES = 24 * 60
 SAVE_SECONDS = 30.0
@@ -129,7 +129,7 @@ class Breaks:
 
 def _ledgers(home: Home) -> int:
     """With their states, evidence and logs. Earlier runs keep theirs too."""
-    folders = home.path, *home.path.glob(f"{EARLIER}/*")
+    folders = folders_of_runs(home.path)
     packs = (file_bytes(folder, f"packs/{kind}*") for folder in folders for kind in ("evidence", "state"))
     return sum(map(ledger_bytes, folders)) + sum(packs)
 

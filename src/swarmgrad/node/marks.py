@@ -229,7 +229,9 @@ class Marks:
 
     @disk_errors()
     def retire(self, folder: Path) -> None:
-        """A copy is to go on elsewhere, and there the ledger in `folder` is unproven, as after a reboot."""
+        """A copy is to go on elsewhere, and there the ledger in `folder` counts as any other copy."""
+        if (folder / INNER).exists() and not (folder / INODE).exists():
+            _note_inode(folder)
         write_durably(folder / RETIRED, self._original)
         self.disown()
 
@@ -245,10 +247,13 @@ class Marks:
 
     @property
     def is_copy(self) -> bool:
-        """Whether the folder was restored or copied without `retire`. A disk's image does not show that."""
+        """Whether the folder was restored or moved. A disk's image does not show that.
+
+        A move is no exception, since what was packed for it can be unpacked again at any later time.
+        """
         folder = self._home.path
         with suppress(OSError):
-            return (folder / INODE).read_bytes() != _inode(folder / INNER) and not (folder / RETIRED).exists()
+            return (folder / INODE).read_bytes() != _inode(folder / INNER)
         return False
 
     @property

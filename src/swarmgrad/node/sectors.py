@@ -1,10 +1,12 @@
 """Reading a file that may have a bad sector: either the error names it, or the sector counts as zeroed."""
 
 import errno
+import fnmatch
 import io
 import os
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from enum import StrEnum
 from pathlib import Path
 from typing import Any
@@ -12,6 +14,7 @@ from typing import Any
 from swarmgrad.errors import DiskError
 
 SECTOR = 512
+LISTING_PAUSES = 0.1, 0.2, 0.5, 1, 2, 4, 8
 
 
 class Fault(StrEnum):
@@ -45,6 +48,21 @@ def naming(path: Path) -> Iterator[None]:
 def read_whole(path: Path) -> bytes:
     with naming(path):
         return path.read_bytes()
+
+
+def listing(folder: Path, pattern: str = "*") -> list[Path]:
+    """The matching entries in order. It outlasts a spell of errors, which `glob` may take for no entries."""
+
+    def attempt() -> list[Path]:
+        with suppress(FileNotFoundError, NotADirectoryError), naming(folder):
+            return [folder / name for name in sorted(fnmatch.filter(os.listdir(folder), pattern))]
+        return []
+
+    for pause in LISTING_PAUSES:
+        with suppress(DiskError):
+            return attempt()
+        time.sleep(pause)
+    return attempt()
 
 
 def read_or_ask_for_repair(path: Path) -> bytes:

@@ -27,7 +27,7 @@ from pathlib import Path
 
 from swarmgrad.crypto.hashing import Blob, derive
 from swarmgrad.errors import DiskError, Invalid
-from swarmgrad.node.sectors import Fault, Unreadable, naming
+from swarmgrad.node.sectors import Fault, Unreadable, listing, naming
 from swarmgrad.node.storage.files import sync, sync_directory
 from swarmgrad.node.storage.uncached import UncachedWriter
 
@@ -95,7 +95,7 @@ class Packs:
         """Those of them that may yet be sound."""
         self.losses = self.returns = 0
         """How often something has turned out to be lacking, and how often it could be read after all."""
-        for path in sorted(directory.glob("*")):
+        for path in listing(directory):
             if path.suffix in (_FINISHED, _DAMAGED):
                 self._list(path)
             elif path.suffix == _UNFINISHED and not readonly:
@@ -382,14 +382,14 @@ def _outlasting_read_errors() -> Iterator[None]:
 
 def numbers_in(directory: Path, kind: str) -> set[int]:
     """Of the packs of one kind, by their names alone."""
-    names = (_NAME.fullmatch(path.name) for path in directory.glob(f"{kind}.*"))
+    names = (_NAME.fullmatch(path.name) for path in listing(directory, f"{kind}.*"))
     return {int(name[2]) for name in names if name}
 
 
 def check_packs(directory: Path) -> int:
     """Hash each file by itself, since `Packs.read` hides a damaged copy behind a sound one. Counts them."""
     count = 0
-    for path in sorted(directory.glob(f"*{_FINISHED}")):
+    for path in listing(directory, f"*{_FINISHED}"):
         try:
             with naming(path):
                 if not _load(path).is_sound():

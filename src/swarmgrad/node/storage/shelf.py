@@ -1,6 +1,5 @@
 """The training data on a peer's disk: checked at every read, and never more than the volunteer allows."""
 
-import os
 import threading
 import time
 from collections import OrderedDict
@@ -13,6 +12,8 @@ from pathlib import Path
 from swarmgrad.crypto import merkle
 from swarmgrad.crypto.hashing import Blob, Buffer, digest
 from swarmgrad.errors import UserError
+from swarmgrad.node.sectors import listing
+from swarmgrad.node.storage.borrowed import Borrowed
 from swarmgrad.node.storage.files import disk_errors, write_whole
 from swarmgrad.protocol import core_jobs
 from swarmgrad.protocol.types.run import MAX_BATCH_BYTES, TaskSpec
@@ -90,6 +91,7 @@ class Shelf:
         self._loans: dict[bytes, Stamp | None] = {}
         """Files whose paths the task has, as they were then."""
         self._fresh_loans: set[bytes] = set()
+        self._borrowed = Borrowed(folder)
         self._spoilt = False
         self.fetched_bytes = 0
         self._hungry_since = 0.0
@@ -127,16 +129,15 @@ class Shelf:
 
     def _listing(self) -> OrderedDict[bytes, int]:
         found = []
-        with suppress(FileNotFoundError, NotADirectoryError):
-            for entry in os.scandir(self._folder):
-                with suppress(ValueError):
-                    name = bytes.fromhex(entry.name)
-                    try:
-                        found.append((entry.stat().st_mtime, name, entry.stat().st_size))
-                    except FileNotFoundError:
-                        continue
-                    except OSError:
-                        found.append((0, name, 0))  # It is there, and may be a last copy.
+        for path in listing(self._folder):
+            with suppress(ValueError):
+                name = bytes.fromhex(path.name)
+                try:
+                    found.append(((status := path.stat()).st_mtime, name, status.st_size))
+                except FileNotFoundError:
+                    continue
+                except OSError:
+                    found.append((0, name, 0))  # It is there, and may be a last copy.
         return OrderedDict((name, footprint(size)) for _, name, size in sorted(found))
 
     @cached_property
@@ -222,7 +223,8 @@ class Shelf:
         if self.starting:
             with self._lock:
                 self._for_tests.add(name)
-        data = self._find(name)
+        lent = self._load(name, lent=True) if name in self._borrowed.sizes else None
+        data = self._find(name) if lent is None else lent
         return bytes(self._await(name) if data is None else data)
 
     def path(self, name: bytes) -> Path:
@@ -230,11 +232,31 @@ class Shelf:
         data = self.content(name)
         with self._lock:
             self._fresh_loans.add(name)
-            if name in self._write(name, data, forced=True):
-                raise UserError("one shard of this run's data is over your disk limit: raise --disk-gb")
+            if name in self._borrowed.sizes or name in self._write(name, data):
+                self._borrow(name, data)
             now = self._stamp(name)
             self._spoilt |= self._loans.setdefault(name, now) != now
-        return self._folder / name.hex()
+            return self._lent_path(name)
+
+    def _borrow(self, name: bytes, data: bytes) -> None:
+        """Whatever it could displace from the disk may be a last copy."""
+        borrowed = self._borrowed
+        if self._limit is None or footprint(len(data)) > self._limit:
+            raise UserError("one shard of this run's data is over your disk limit: raise --disk-gb")
+        if name in borrowed.sizes and self._load(name, lent=True) is not None:
+            return borrowed.touch(name)
+        for old in name, *borrowed.surplus(len(data), self._fresh_loans | self._basic, self._limit):
+            self._end_loan(old)
+            borrowed.drop(old)
+        return borrowed.put(name, data)
+
+    def _lent_path(self, name: bytes) -> Path:
+        return self._borrowed.path(name) if name in self._borrowed.sizes else self._folder / name.hex()
+
+    def _end_loan(self, name: bytes) -> None:
+        if name in self._loans:
+            self._spoilt |= self._load(name, lent=True) is None
+            del self._loans[name]
 
     def loans_were_sound(self, thorough: bool = False) -> bool:
         """Whether every file that the task has had the path of is unharmed. If not, it must be built anew.
@@ -244,7 +266,7 @@ class Shelf:
         with self._lock:
             hashed = {*self._fresh_loans, *list(self._loans)[: None if thorough else 1]}
             for name in hashed & self._loans.keys():
-                self._spoilt |= self._load(name) is None
+                self._spoilt |= self._load(name, lent=True) is None
                 self._loans[name] = self._loans.pop(name)
             sound = not self._spoilt and all(self._stamp(name) == was for name, was in self._loans.items())
             self._fresh_loans.clear()
@@ -254,15 +276,15 @@ class Shelf:
             return sound
 
     def _stamp(self, name: bytes) -> Stamp | None:
-        return stamp(self._folder / name.hex())
+        return stamp(self._lent_path(name))
 
-    def _bytes_of(self, name: bytes) -> bytes | None:
+    def _bytes_of(self, name: bytes, *, lent: bool = False) -> bytes | None:
         with suppress(OSError):
-            return (self._folder / name.hex()).read_bytes()
+            return (self._lent_path(name) if lent else self._folder / name.hex()).read_bytes()
         return None
 
-    def _load(self, name: bytes) -> bytes | None:
-        data = self._bytes_of(name)
+    def _load(self, name: bytes, *, lent: bool = False) -> bytes | None:
+        data = self._bytes_of(name, lent=lent)
         return data if data is not None and is_right(name, data) else None
 
     def _find(self, name: bytes, *, stored: bool = False) -> Buffer | None:
@@ -330,8 +352,8 @@ class Shelf:
         return self._write(name, data, forced=name in self._for_tests and self._is_earlier(name))
 
     @disk_errors()
-    def _write(self, name: bytes, data: Buffer, *, forced: bool) -> list[bytes]:
-        """`forced` is for a file without which I cannot take part."""
+    def _write(self, name: bytes, data: Buffer, *, forced: bool = False) -> list[bytes]:
+        """`forced` is for the few files that each start needs. They pass the limit if nothing can go."""
         size = footprint(len(data))
         if self._has(name) and self._load(name) is not None:
             self._note_doubt(name, doubted=False)
@@ -345,10 +367,7 @@ class Shelf:
         if merkle.part_named(name) and not forced:
             size += self._set_aside()
         dropped = self._make_room(size, self._expendable(name))
-        if forced:
-            size -= max(0, self._excess(0))  # It displaces no more than it takes, whatever the limit is.
-            dropped += self._make_room(size, self._last_resorts())
-        if self._excess(size) > 0:
+        if self._excess(size) > 0 and not forced:
             return [*dropped, name]
         self._store(name, data)
         return dropped
@@ -382,9 +401,8 @@ class Shelf:
 
     def _drop(self, name: bytes) -> int:
         """Returns the room that is gained. The batches for tests stay, as files of their own."""
-        if name in self._loans:
-            self._spoilt |= self._load(name) is None
-            del self._loans[name]
+        if name not in self._borrowed.sizes:
+            self._end_loan(name)
         kept, whole = 0, merkle.part_named(name)
         for part in filter(None, map(merkle.part_named, self._for_tests.difference(self._files))):
             within = whole and part.within(whole.level) == whole

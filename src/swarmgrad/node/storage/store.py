@@ -225,10 +225,12 @@ def file_bytes(directory: Path, pattern: str) -> int:
 
 
 def _total_bytes(paths: Iterable[Path]) -> int:
+    """What cannot be read just now is left out. No peer should stop over a measurement."""
     total = 0
-    for path in paths:
-        with suppress(FileNotFoundError):
-            total += path.stat().st_size * path.is_file()
+    with suppress(OSError):
+        for path in paths:
+            with suppress(OSError):
+                total += path.stat().st_size if path.is_file() else 0
     return total
 
 
@@ -240,7 +242,14 @@ def ledger_bytes(directory: Path) -> int:
 
 def earlier_bytes(directory: Path) -> int:
     """The ledgers and packs of the runs that a folder has left. Their shards are data, and count apart."""
-    return sum(ledger_bytes(each) + file_bytes(each, "packs/*") for each in directory.glob(f"{EARLIER}/*"))
+    return sum(ledger_bytes(each) + file_bytes(each, "packs/*") for each in folders_of_runs(directory)[1:])
+
+
+def folders_of_runs(directory: Path) -> list[Path]:
+    """For measuring: the folder itself, and those of its earlier runs if they can be listed just now."""
+    with suppress(OSError):
+        return [directory, *directory.glob(f"{EARLIER}/*")]
+    return [directory]
 
 
 def _make_directory(directory: Path) -> None:

@@ -4,6 +4,7 @@ import sys
 from collections.abc import Mapping
 
 from swarmgrad.node.home import Home
+from swarmgrad.node.sectors import listing
 from swarmgrad.node.storage.store import EARLIER
 from swarmgrad.protocol.types.run import origin_of
 
@@ -15,7 +16,7 @@ def earlier(home: Home, run_id: bytes) -> Home:
 
 def held_runs(home: Home) -> list[Home]:
     """All the runs that the folder has left."""
-    return [Home(path.parent) for path in sorted(home.path.glob(f"{EARLIER}/*/{home.run_file.name}"))]
+    return [each for each in map(Home, listing(home.path / EARLIER)) if each.run_file.exists()]
 
 
 def held_ancestors(home: Home) -> list[Home]:

@@ -24,6 +24,7 @@ from swarmgrad.node.inspect import inventory
 from swarmgrad.node.inspect.offline import stored_view
 from swarmgrad.node.key_repair import mend_key
 from swarmgrad.node.marks import Marks
+from swarmgrad.node.sectors import listing
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import register
 from swarmgrad.node.setup.capacity import with_disk_limit
@@ -80,7 +81,7 @@ def vacant(home: Home) -> Iterator[None]:
 
 
 def _held_shards(home: Home) -> list[bytes]:
-    return [bytes.fromhex(path.name) for path in home.shards.glob("[0-9a-f]" * 64)]
+    return [bytes.fromhex(path.name) for path in listing(home.shards, "[0-9a-f]" * 64)]
 
 
 def share_shards(source: Home, target: Home, names: Iterable[bytes] | None = None) -> None:
@@ -178,7 +179,7 @@ def _keep_run_file(home: Home, old: Home) -> None:
 
 def _move_store(source: Home, target: Home) -> None:
     patterns = f"{DATABASE}*", source.packs.name, register.FILE
-    for path in [path for pattern in patterns for path in source.path.glob(pattern)]:
+    for path in [path for pattern in patterns for path in listing(source.path, pattern)]:
         path.rename(target.path / path.name)
     sync_directory(source.path, [target.path])
 
