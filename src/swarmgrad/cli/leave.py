@@ -26,8 +26,8 @@ def run(arguments: Namespace) -> None:
 
     if owed := " and ".join(str(kept.path) for kept in owed_runs(arguments.home)):
         raise UserError(
-            f"this peer has left, but its folder may have the last copy of an earlier run's steps: move {owed} "
-            "elsewhere before you delete the folder, with a copy of its shards, unless nobody wants those steps"
+            f"this peer has left, but its folder may have the last copy of an earlier run's steps: "
+            f"move {owed} elsewhere before you delete the folder, unless nobody wants those steps"
         )
     for kept in held_runs(arguments.home):
         say(f"{kept.path} has the history of a run that this one continues. Keep it if anybody wants that.")
