@@ -10,4 +10,6 @@
 
 **Test.** `tests/parity/test_short_steps.py`.
 
-**Open.** Two recipes still depend on how full their steps are, since the aggregate cannot tell noise from signal. At half steps, SGD that clips noisy gradients travels 10% less than with full ones, and AdamW with little noise 38% more. Four real members whose AdamW steps had three eighths of their batches ended 24% of the weights' length away from PyTorch's full steps. Only a sum that is kept until a full step's batches have come would be exact. It adds a vector to the memory and to every checkpoint, and was not built. `test_half_steps_travel_as_far_as_full_ones_whatever_the_noise` is the expected failure.
+**A second fix.** Two recipes still depended on how full their steps were, since the aggregate cannot tell noise from signal. At half steps, SGD that clips noisy gradients travelled 10% less, and AdamW with little noise 38% more. Now [fewer crews take more batches each](../short-steps.md#keeping-steps-full), so the turnout no longer shortens a step. The tests are `test_half_of_the_crews_train_the_model_of_full_steps_whatever_the_noise` and `tests/protocol/test_filling.py`.
+
+**Open.** A step is still short after two failed tries, if its batches are too large for the memory of its few crews, or if `job_batches` is 1. The shrunken settings apply to those. No expected failure shows this.

@@ -13,7 +13,7 @@ from swarmgrad.lab.simulator import simulation
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.numeric.rates import FULL_STEP, resized
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
-from swarmgrad.protocol.rules import order
+from swarmgrad.protocol.rules import filling, order
 from swarmgrad.protocol.training.exchange import Exchange
 from swarmgrad.protocol.types.amendments import Change, Rates
 from swarmgrad.protocol.types.run import Workload
@@ -45,6 +45,12 @@ def start(monkeypatch):
         return WatchedSwarm(peers, rules={"workload": workload, "checkpoint_steps": 8}, **task, **others)
 
     return start
+
+
+@pytest.fixture
+def large_batches(monkeypatch):
+    """No more than `job_batches` of them fit in memory, so too few crews make short steps."""
+    monkeypatch.setattr(filling, "JOB_BYTES", 0)
 
 
 def export_of(swarm):
@@ -82,7 +88,7 @@ def distance(ours, theirs):
 
 @pytest.mark.parametrize("seed", [0, 1])
 @pytest.mark.parametrize("recipe", RECIPES)
-def test_short_steps_and_amendments_give_the_model_of_full_steps(start, recipe, seed):
+def test_short_steps_and_amendments_give_the_model_of_full_steps(start, large_batches, recipe, seed):
     (noise, settings), chance = RECIPES[recipe], random.Random(f"{recipe} {seed}")
     spec = msgspec.convert(settings | {"schedule": [(0, 0.2), (8, 1), (40, 1), (80, 0.2)]}, OptimizerSpec)
     peers = chance.choice([2, 4])
@@ -100,7 +106,7 @@ def test_short_steps_and_amendments_give_the_model_of_full_steps(start, recipe, 
     assert distance(ours, alone(swarm.run, noise, sizes)) < (0.15 if noise > 1 else 0.02)
 
 
-def test_short_steps_of_a_run_by_steps_are_those_of_adamw_with_a_smaller_batch(start):
+def test_short_steps_of_a_run_by_steps_are_those_of_adamw_with_a_smaller_batch(start, large_batches):
     spec = OptimizerSpec(**RECIPES["adamw"][1], schedule=((0, 1),), clip_norm=150)
     swarm = start(2, spec, Workload(FULL, 4), {"noise": 30}, steps=TOTAL // 4)
     assert distance(export_of(swarm), alone(swarm.run, 30, {0: 4})) < 0.03
@@ -152,9 +158,6 @@ def test_members_begin_on_the_very_plan_that_the_ledger_then_fixes(monkeypatch, 
     assert all(len(each) == 1 for each in plans.values())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/short-steps-change-the-optimizer.md"
-)
 @pytest.mark.parametrize(
     ("noise", "settings"),
     [
@@ -163,7 +166,17 @@ def test_members_begin_on_the_very_plan_that_the_ledger_then_fixes(monkeypatch, 
     ],
     ids=["noisy clipping", "quiet adamw"],
 )
-def test_half_steps_travel_as_far_as_full_ones_whatever_the_noise(start, noise, settings):
+def test_half_of_the_crews_train_the_model_of_full_steps_whatever_the_noise(start, noise, settings):
     spec = OptimizerSpec(**settings, schedule=((0, 1),))
     swarm = start(2, spec, Workload(FULL, FULL // 2, TOTAL), {"noise": noise})
-    assert distance(export_of(swarm), alone(swarm.run, noise, {0: FULL})) < 0.05
+    assert distance(export_of(swarm), alone(swarm.run, noise, {0: FULL})) < 0.01
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_any_turnout_gives_pytorchs_model(start, recipe, seed):
+    (noise, settings), chance = RECIPES[recipe], random.Random(f"{recipe} {seed}")
+    spec = msgspec.convert(settings | {"schedule": [(0, 0.2), (8, 1), (40, 1), (80, 0.2)]}, OptimizerSpec)
+    swarm = start(chance.choice([2, 3, 4, 7]), spec, Workload(FULL, 2, TOTAL), {"noise": noise}, seed=seed)
+    assert distance(export_of(swarm), alone(swarm.run, noise, {0: FULL})) < 0.02
+    assert swarm.step == TOTAL / FULL

@@ -54,12 +54,6 @@ def test_one_block_can_hold_the_last_tallies_and_the_step():
     assert bench.training.step == 1
 
 
-def test_a_crew_takes_no_more_than_its_share_and_the_divisor_stays():
-    bench = Bench(8, workload=Workload(step_batches=100, job_batches=3)).begin()
-    bench.calm_step()
-    assert (bench.training.last_step.batches, bench.training.last_step.divisor) == (12, 100)
-
-
 def test_shares_add_up_across_blocks_and_overlapping_tallies():
     bench = Bench(20).begin()
     work = bench.current.works[0]

@@ -11,14 +11,11 @@ from swarmgrad.node.home import Home
 from swarmgrad.node.settings import Settings
 from swarmgrad.node.setup import capacity
 from swarmgrad.node.succession.changes import replaces_model
-from swarmgrad.protocol.rules import amending
+from swarmgrad.protocol.rules import amending, filling
 from swarmgrad.protocol.rules.state import Training
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.amendments import Amended
 from swarmgrad.protocol.types.run import Run
-
-UNASKED_JOB_BYTES = 64_000_000
-"""An amendment may let the batches of a job grow to this without the owner's word."""
 
 
 def excess(settings: Settings, old: Run, new: Run) -> str:
@@ -27,7 +24,7 @@ def excess(settings: Settings, old: Run, new: Run) -> str:
         return "its batches have another size, which changes the upload"
     if replaces_model(old.task, new.task):
         return "it replaces files that may hold the model"
-    if (held := capacity.job_bytes(new)) > max(UNASKED_JOB_BYTES, capacity.job_bytes(old)):
+    if (held := capacity.job_bytes(new)) > max(filling.JOB_BYTES, capacity.job_bytes(old)):
         return f"its larger jobs take {capacity.amount(held)} of memory"
     least = capacity.least_disk(new, settings)
     if not settings.archive and least > max(settings.disk_limit, capacity.least_disk(old, settings)):

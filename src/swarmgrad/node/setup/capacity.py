@@ -24,6 +24,7 @@ from swarmgrad.node.storage.shelf import footprint
 from swarmgrad.node.storage.store import file_bytes
 from swarmgrad.numeric.codec import Codec, Stage
 from swarmgrad.numeric.model import moment_bytes
+from swarmgrad.protocol.rules import filling
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.run import MAX_SHARD_BYTES, Run
 from swarmgrad.tasks.founding.calibrate import CONTROL_BATCHES
@@ -85,8 +86,7 @@ def mapped_bytes(run: Run, settings: Settings) -> int:
 
 def job_bytes(run: Run) -> int:
     """A member holds the batches of its present job in memory, and those of its next."""
-    sizes = run.rules.workload
-    return 2 * min(sizes.job_batches, sizes.step_batches) * run.task.batch_bytes
+    return 2 * filling.room(run.task, run.rules.workload) * run.task.batch_bytes
 
 
 def memory_needed(run: Run, settings: Settings) -> int:

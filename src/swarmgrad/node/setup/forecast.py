@@ -13,6 +13,7 @@ from swarmgrad.node.setup.turnout import Turnout
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.muon import ITERATIONS
 from swarmgrad.numeric.specs import Precision, TensorSpec
+from swarmgrad.protocol.rules import filling
 from swarmgrad.protocol.types.run import Rules, Run, TaskSpec, Workload
 from swarmgrad.tasks.founding.stopwatch import Stopwatch
 from swarmgrad.tasks.registry import is_from_scratch
@@ -218,7 +219,7 @@ class Forecast:
 
     def _job_batches(self, length: int) -> int:
         sizes = self.workload(length)
-        return min(ceil(sizes.step_batches / self.crews), sizes.job_batches)
+        return min(ceil(sizes.step_batches / self.crews), filling.room(self.task, sizes))
 
     def counted_batches(self, length: int) -> int:
         """In a step. They are fewer than a full step's if the crews cannot take so many."""

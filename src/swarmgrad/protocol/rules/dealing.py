@@ -4,7 +4,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from swarmgrad.numeric.pieces import Shape
-from swarmgrad.protocol.rules import calls, queue, steps
+from swarmgrad.protocol.rules import calls, filling, queue, steps
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.ring import Crew, Ring
 from swarmgrad.protocol.rules.state import State, Try, Work
@@ -88,7 +88,7 @@ def _disputes(state: State) -> list[Work]:
 def _new_works(draft: Draft, crews: list[Crew]) -> list[Work]:
     """The batches are dealt as evenly as possible. Crews take turns at the oldest, so none holds it up."""
     training, workload = draft.state.training, draft.rules.workload
-    batches = queue.take(draft, min(workload.step_batches, len(crews) * workload.job_batches))
+    batches = queue.take(draft, min(workload.step_batches, len(crews) * filling.most_batches(draft)))
     lag, works = training.step * workload.step_batches - steps.progress(draft.run, training), []
     is_few = len(batches) < len(crews)
     turn = training.step % len(crews) if batches and (is_few or draft.state.revision >= 2) else 0

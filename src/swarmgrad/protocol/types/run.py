@@ -220,7 +220,7 @@ class Workload(Struct, frozen=True, forbid_unknown_fields=True):
     step_batches: Annotated[int, Meta(ge=1, le=MAX_STEP_BATCHES)] = 1
     """The batches of a full step. A step's sum is always divided by this number."""
     job_batches: Annotated[int, Meta(ge=1, le=MAX_JOB_BATCHES)] = 1
-    """The most batches that one crew computes in one try."""
+    """A crew can compute so many in one try. `rules.filling` says when it gets more."""
     total_batches: Count = 0
     """The run ends once so many have counted or been left out. If it is 0, the run ends by its steps."""
 
