@@ -1,6 +1,6 @@
 """Run a scenario in the simulator, on sizes alone, and report on it as `swarmgrad local` would.
 
-Uplinks and delays are simulated. Downlinks are unlimited, and only gradients take time to compute.
+Uplinks, downlinks and delays are simulated. Only gradients take time to compute.
 """
 
 from functools import partial
@@ -63,6 +63,8 @@ def profile_of(plan: Plan, number: int) -> Profile:
     profile.gradient_seconds = (traits.gradient_seconds or profile.gradient_seconds) * traits.slowdown
     if traits.upload_mbit:
         profile.upload_bytes_per_second = traits.upload_mbit * 1e6 / 8
+    if traits.download_mbit:
+        profile.download_bytes_per_second = traits.download_mbit * 1e6 / 8
     if attack := attackers.get(number):
         first_step, settings = attack.first_step, attack.settings
         profile.parts = parts_for(attack.name, first_step=first_step, settings=settings, allies=[*attackers])

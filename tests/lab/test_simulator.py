@@ -149,3 +149,11 @@ def test_a_broken_build_is_caught(monkeypatch, damage, faults, attack, complaint
     with pytest.raises(BrokenPromise, match=complaint):
         for seed in range(100):
             Aimed(seed).run()
+
+
+def test_a_step_takes_as_long_as_its_slices_need_on_the_downlinks():
+    swarm = WatchedSwarm(8, floats=2_000_000)
+    quick = swarm.advance(3)
+    for host in swarm.hosts:
+        host.profile.download_bytes_per_second = swarm.view.codec(1).size("slice") / 4
+    assert swarm.advance(3) > 3 > 3 * quick

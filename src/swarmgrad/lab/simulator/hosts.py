@@ -6,6 +6,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
+from math import inf
 from typing import TypeVarTuple
 
 from swarmgrad.lab.simulator.fakes import FakeIdentity, MemoryStore
@@ -35,6 +36,7 @@ class Profile:
     delay_seconds: float = 0.005
     """One way, added to what it sends."""
     upload_bytes_per_second: float = 1e9
+    download_bytes_per_second: float = inf
     dialable: bool = True
     punch_odds: float = 0.0
     """Two peers behind NAT can punch a link with the product of their odds, drawn once for the pair."""
@@ -108,6 +110,8 @@ class Host:
     sent_bytes: float = 0
     headers_until: float = 0
     """When the last message without a blob will have left."""
+    downloads_until: float = 0
+    """When the last blob that has reached its downlink will have passed that."""
 
     @property
     def address(self) -> str:

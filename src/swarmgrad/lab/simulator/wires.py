@@ -314,7 +314,19 @@ class Wires:
     def _transmit(self, host: Host, number: int, serial: int, send: fx.Send, wait: float = 0) -> None:
         now, delay = self._clock.now, wait + host.profile.delay_seconds * self._random.uniform(1, 1.3)
         host.arrivals[number] = when = max(now + delay, host.arrivals.get(number, 0) + 1e-9)
-        self._clock.at(when - now, self._arrive, host, self.hosts[number], serial, send)
+        is_narrow = send.blob and self.hosts[number].profile.download_bytes_per_second < inf
+        arrive = self._download if is_narrow else self._arrive
+        self._clock.at(when - now, arrive, host, self.hosts[number], serial, send)
+
+    def _download(self, sender: Host, host: Host, serial: int, send: fx.Send) -> None:
+        """Blobs also share the downlink one after another, and each began to pass it as it was being sent."""
+        now, size = self._clock.now, send.blob.size * self._scale if send.blob else 0
+        began = max(host.downloads_until, now - size / sender.profile.upload_bytes_per_second)
+        host.downloads_until = began + size / host.profile.download_bytes_per_second
+        if host.downloads_until > now:
+            self._clock.at(host.downloads_until - now, self._arrive, sender, host, serial, send)
+        else:
+            self._arrive(sender, host, serial, send)
 
     def _arrive(self, sender: Host, host: Host, serial: int, send: fx.Send) -> None:
         if self.cut and (pair := (sender.number, host.number)) in self.cut:
@@ -327,6 +339,6 @@ class Wires:
     def _receive(self, sender: Host, host: Host, serial: int, send: fx.Send) -> None:
         if host.links.get(sender.number) == serial:
             if blob := send.blob:
-                seconds = blob.size * self._scale / sender.profile.upload_bytes_per_second
-                blob = Blob(blob.digest, blob.data, seconds)
+                rate = min(sender.profile.upload_bytes_per_second, host.profile.download_bytes_per_second)
+                blob = Blob(blob.digest, blob.data, blob.size * self._scale / rate)
             self._feed(host, fx.Received(host.names[sender.number], send.message, blob))
