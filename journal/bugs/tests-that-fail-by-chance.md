@@ -12,6 +12,8 @@
 | Tests whose task is named `normed` or `bowl` | Tests of migration and of successors left their own modules of those names imported. A later test in the same process got those | [Every test's modules are forgotten](../running-the-tests.md#what-deleting-folders-broke). In that order each pair failed before |
 | Two tests in `test_dialling.py` that listen again | The port was free meanwhile, in the range of outgoing links. This was read, and not seen | It stays reserved |
 | A restore to before a withdrawal, in `test_withdrawing.py` | It invited once the peer had resumed, which may be before the ledger has the withdrawal. This was read, and not seen | It waits for the ledger |
+| A folder that is retired from another account, in `test_restores.py` | It killed a peer that had applied a step from before its restart, and had not yet resumed | In all tests, `advances` counts only the steps after the peer has resumed |
+| A copy beside its original, in `test_reaching.py` | It copied the folder before the ledger had seated the member. Such a copy is rightly refused for another reason | The member takes five steps first |
 
 **Failed attempts.** Holding the heir's downloads from its readmission on seated it beside the voter, without a model, so neither could go on. Holding them earlier meant that it never asked for a seat.
 

@@ -65,7 +65,10 @@ class Running:
         return f"is past {last}, then stop this peer and join with --moved" in self.output
 
     def advances(self, steps=5):
-        target = self.step + steps
+        """Steps that it only catches up with do not count, since it may not have voted by then."""
+        is_watcher = "watch" in self.process.args
+        resumed_at = 0 if is_watcher else self.takes_part().events("resumed")[-1]["step"]
+        target = max(self.step, resumed_at) + steps
         self.until(lambda: self.step >= target)
 
     def keeps_a_bookmark(self):

@@ -42,7 +42,7 @@ def test_a_spent_invitation_gets_no_block_no_model_and_no_address(collective):
 def test_a_copied_folder_is_refused_beside_its_original_and_draws_a_warning_elsewhere(collective):
     collective.found()
     collective.join("organizer")
-    original = collective.join("a", *collective.invite()).takes_part()
+    (original := collective.join("a", *collective.invite())).advances()  # An earlier copy needs a new line.
     original.process.kill()
     original.wait()
     shutil.copytree(original.home, collective.folder / "copy")

@@ -163,6 +163,17 @@ def test_the_spare_seats_go_to_those_who_left_last_and_none_to_one_who_has_gone(
     assert successor(source).view.voters == set(range(10)).difference(sleepers)
 
 
+@pytest.mark.parametrize(("first", "last"), [(1, 2), (2, 1)])
+def test_of_two_who_left_within_one_tick_the_later_gets_the_spare_seat(first, last):
+    source = Bench(3).begin()
+    for member in first, last:
+        source.commit(source.announcement(member, attendance="away"))
+        for _ in range(3):
+            source.commit()
+    source.state.training.stepped_at = source.state.height  # A last step got in behind its notice.
+    assert successor(source).view.voters == {0, last}
+
+
 def test_members_who_stopped_one_by_one_after_the_last_step_all_get_their_seats():
     source = Bench(5).begin()
     source.commit(source.announcement(4, attendance="away"))

@@ -23,7 +23,7 @@ def bequest(run: Run, run_id: bytes, state: State) -> Origin:
         banned=tuple(sorted(listed.banned)),
         former=tuple(sorted(listed.former.difference(listed.banned))),
         newcomers=tuple(sorted(roll.newcomers(state))),
-        absent=tuple(sorted(absent, key=lambda member: (-listed.heard[member], member))),
+        absent=tuple(sorted(absent, key=lambda peer: (-listed.heard[peer], -listed.voted[peer], peer))),
         counted=listed.census.size,
         invited=roll.expected(run.rules, state),
         admitted=state.admission.earlier + len(state.admission.used),
