@@ -66,9 +66,11 @@ class Running:
 
     def advances(self, steps=5):
         """Steps that it only catches up with do not count, since it may not have voted by then."""
-        is_watcher = "watch" in self.process.args
-        resumed_at = 0 if is_watcher else self.takes_part().events("resumed")[-1]["step"]
-        target = max(self.step, resumed_at) + steps
+        self.follows(steps, since=self.takes_part().events("resumed")[-1]["step"])
+
+    def follows(self, steps=5, since=0):
+        """For a peer that need not take part, such as a watcher."""
+        target = max(self.step, since) + steps
         self.until(lambda: self.step >= target)
 
     def keeps_a_bookmark(self):

@@ -178,10 +178,10 @@ def test_a_members_backup_from_the_founders_time_alone_needs_a_coded_line(collec
     invitation, *_ = collective.invite(12)
     organizer, member = collective.join("organizer"), collective.join("member", invitation)
     organizer.until(lambda: organizer.events("joined"))
-    member.advances()
+    member.follows()
     kill(member)
     reboot(member.home)
-    (member := collective.join("member")).advances()
+    (member := collective.join("member")).follows()
     kill(member)
     shutil.copytree(member.home, collective.folder / "backup")
     backup = collective.join("backup")
@@ -189,7 +189,7 @@ def test_a_members_backup_from_the_founders_time_alone_needs_a_coded_line(collec
     words = "invite", "--home", organizer.home, "--renew", "--code"
     line = collective.succeed(*words, re.search(r"--code (\w+)", backup.output)[1]).strip()
     for _ in range(2):
-        (backup := collective.join("backup", line)).advances()
+        (backup := collective.join("backup", line)).follows()
         kill(backup)
 
 

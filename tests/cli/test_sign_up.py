@@ -79,8 +79,8 @@ def test_outsiders_watch_verify_and_export(collective):
     organizer = collective.join("organizer").takes_part()
     collective.join("member", *collective.invite()).takes_part()
     first, second = (collective.start("watch", name, line) for name in "ab")
-    first.advances()
-    second.advances()
+    first.follows()
+    second.follows()
     first.leave()
     collective.succeed("verify", first.home)
     exported = collective.succeed("export", first.home, collective.folder / "model.safetensors")
@@ -88,7 +88,7 @@ def test_outsiders_watch_verify_and_export(collective):
     assert "only watches" in collective.succeed("status", second.home)
     assert "only for watching" in collective.command("join", "--home", first.home).stderr
     assert "nothing to leave" in collective.command("leave", "--home", first.home).stderr
-    collective.start("watch", "a").advances()
+    collective.start("watch", "a").follows()
     collective.succeed("invite", "--home", home, "--revoke", line)
     assert second.wait() == 2 and "withdrawn" in second.output
     assert len(organizer.events("joined")) == 1
@@ -98,8 +98,8 @@ def test_a_watcher_of_an_open_run_takes_no_seat_until_it_joins(collective):
     collective.found(admission="open")
     organizer = collective.join("organizer").takes_part()
     watcher = collective.start("watch", "a", *collective.invite())
-    watcher.advances()
-    watcher.advances(100)
+    watcher.follows()
+    watcher.follows(100)
     watcher.leave()
     assert not organizer.events("joined")
     collective.join("a").takes_part()
