@@ -14,7 +14,6 @@ A limit has an argument that no fix is possible.
 - [Two breaks with notice put an honest volunteer on the bench (ST2)](breaks-bench-a-volunteer.md)
 - [One passing error can stop a peer's model for good (RV6)](one-error-stops-the-model.md)
 - [A large swarm's pause blames members who are there, and disks that are not full (ST3)](pause-blames-the-present.md)
-- [A suspension runs out while nobody trains (RV8)](pause-serves-a-suspension.md)
 - [Several liars can have a relay pass on megabytes a second](many-liars-fill-an-untimed-uplink.md)
 - [A successor that cuts the same files anew takes all epochs again](recut-data-repeats-epochs.md)
 - [Members at one step can get different ids from `migrate`](migrations-differ-by-cached-state.md)
@@ -95,5 +94,4 @@ A limit has an argument that no fix is possible.
 - [A calm swarm learns rare classes worse than one process](rare-classes-are-clipped.md)
 - [With very few dialable members, each is linked to everybody](relays-link-to-everybody.md)
 - [A newcomer can follow the ledger of a liar that once was the only voter](lost-disk-follows-a-past-only-voter.md)
-- [A careful liar is never banned](careful-liar-is-never-banned.md)
 - [A pair of members pauses while one is away](pair-pauses-while-one-is-away.md)

@@ -13,6 +13,6 @@ Notices count steps. If no step can be made, or three redraws come in a row, the
 
 **Cost.** One flipped bit now costs 32 steps of training instead of 4, which is much of a run of rounds. A patient liar gets two more lies, and one more after each successor, lifted notice or upgrade. None of them counts, and each is convicted.
 
-**Limit.** Such a machine is still convicted and suspended, since its signed bytes are a liar's. In format 7 the notices last 32 tries, then 128, and then for good. A wrong slice no longer bans it either. The price is that [a careful liar is never banned](careful-liar-is-never-banned.md). No expected failure shows this limit.
+**Limit.** Such a machine is still convicted and suspended, since its signed bytes are a liar's. In format 7 the notices last 32 tries, then 128, and then for good. A wrong slice no longer bans it either. Revision 2 of that format has [another ladder](../convictions.md). No expected failure shows this limit.
 
-**Tests.** `test_a_machine_that_always_errs_alike_ends_on_notice_for_good` and `test_a_machine_that_spoils_its_slices_is_not_banned` in `tests/faults/test_faulty_machines.py`.
+**Tests.** `test_a_machine_that_always_errs_alike_only_votes_after_its_second_conviction` and `test_a_machine_that_spoils_its_slices_is_not_banned` in `tests/faults/test_faulty_machines.py`.

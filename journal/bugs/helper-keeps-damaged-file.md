@@ -10,7 +10,7 @@ Found by an independent test of tasks. A peer noticed the damage and unpacked th
 
 **What lost.** Distant modules of one file were run anew too. An independent test of the fixes found that a distant package then kept the old copy of such a module, while the script had a new one. A usual layout, with `config.py` and `models/` above `scripts/`, computed other gradients after a rebuild, and `init` refused it. That was undone, and `test_a_rebuilt_script_shares_a_distant_module_with_the_package_that_uses_it` guards it.
 
-**Open.** A cache inside an installed library, or in a helper on another entry of `PYTHONPATH`, survives. The peer then signs gradients of the damaged file, which do not count, and is suspended. Only a new process would drop those, and that was not tried.
+**Open.** A cache inside an installed library, or in a helper on another entry of `PYTHONPATH`, survives. The peer then signs gradients of the damaged file, which do not count, and is suspended. Only a new process drops those, and the peer [starts one](../convictions.md) after that conviction, as `tests/cli/test_faulty_machine.py` shows. So the fault costs one suspension of 8 tries.
 `test_a_rebuilt_script_drops_what_a_distant_helper_read_from_a_damaged_file` in `tests/tasks/test_other_machines.py` is a strict expected failure.
 
 **Test.** `tests/tasks/test_other_machines.py`, `test_a_rebuilt_script_drops_what_its_helper_read_from_a_damaged_file`.

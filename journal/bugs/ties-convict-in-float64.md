@@ -17,7 +17,7 @@ Max pooling, dropout, a router, attention and an LSTM showed none. `init` compar
 **Fix.** A judge measures that (`tasks/shaking.py`). It computes the batch twice more, with the terms of each sum changed by up to 2^-43, and allows 16 times the largest change. All three counts are then 0. `init` makes a task plain if three batches in a row change too much.
 One shake was not enough, since it leaves a single tie as it is half of the time. A factor of 4 was too tight: a true zero stays one for any terms, so shaking only draws its rounding error anew.
 
-**Limit.** Format 7 has no judges, and so no margin. `init` still shakes a task, and refuses float64 if over a quarter of its batches blow errors up. Below that share, a machine that is unlike its crew signs another root now and then, and is suspended: for good the third time. It is never banned, since it signs nothing during a notice. With a tie in one batch of twelve, 2 of 100 roots differed between two kinds of processor. Refusing a far smaller share would turn such machines away when they join instead, but it was not tried on real scripts. Only PyTorch's operators are shaken, so `init` misses the ties of a `Task` that declares `in_float64` itself. The strict expected failure `test_unlike_machines_sign_one_root_despite_a_tie_in_a_numpy_task` shows that such machines sign different roots.
+**Limit.** Format 7 has no judges, and so no margin. `init` still shakes a task, and refuses float64 if over a quarter of its batches blow errors up. Below that share, a machine that is unlike its crew signs another root now and then, and is suspended. After the second time it [only votes](../convictions.md), and so is not banned. With a tie in one batch of twelve, 2 of 100 roots differed between two kinds of processor. Refusing a far smaller share would turn such machines away when they join instead, but it was not tried on real scripts. Only PyTorch's operators are shaken, so `init` misses the ties of a `Task` that declares `in_float64` itself. The strict expected failure `test_unlike_machines_sign_one_root_despite_a_tie_in_a_numpy_task` shows that such machines sign different roots.
 
 A margin cannot come back. The ledger sees only two roots, and an honest machine's tie looks there exactly like a lie. A rule that spared the one would let liars spoil a job at every try for nothing. No wrong gradient counts, and the machine keeps its vote. Exact arithmetic has no ties, and `init` chooses it wherever it can.
 

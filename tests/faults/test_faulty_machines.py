@@ -9,13 +9,15 @@ import pytest
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import updates
-from swarmgrad.protocol.rules import evidence
+from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.rules import standing
 from swarmgrad.protocol.training.jobs import ComputeSlice, ComputeUpdate
+from swarmgrad.protocol.types.training_messages import SliceShare, UpdateShare
 
 
 @pytest.fixture(autouse=True)
 def short_notices(monkeypatch):
-    monkeypatch.setattr(evidence, "NOTICE_TRIES", (4, 8, evidence.NOTICE_TRIES[-1]))
+    monkeypatch.setattr(standing, "NOTICE_TRIES", (4, 8))
 
 
 def with_a_faulty_host(peers=8, **options):
@@ -68,17 +70,47 @@ def test_a_machine_that_never_repeats_itself_stops_training_and_goes_on_voting(o
     swarm.expect(lambda: swarm.contributed(host))
 
 
-@pytest.mark.parametrize("fate", ["runs on", "restarts", "loses its disk"])
-def test_a_machine_that_always_errs_alike_ends_on_notice_for_good(fate):
+def convicted_twice(fate="runs on"):
     swarm, host = with_a_faulty_host(5)
-    for convictions in 1, 2, 3:
+    for convictions in 1, 2:
         spoil_updates(host, lambda _: 1)
         swarm.expect(lambda n=convictions: swarm.view.state.workers.notices.get(0, [0])[-1] == n, 60)
         if fate != "runs on":
             swarm.restart([host], wipe=fate == "loses its disk")
     spoil_updates(host, lambda _: 1)
-    assert_no_harm(swarm, 10)
+    return swarm, host
+
+
+@pytest.mark.parametrize("fate", ["runs on", "restarts", "loses its disk"])
+def test_a_machine_that_always_errs_alike_only_votes_after_its_second_conviction(fate):
+    swarm, host = convicted_twice(fate)
+    assert_no_harm(swarm)
     assert 0 in swarm.view.voters and swarm.step_of(host) >= swarm.step - 1
+    assert standing.only_votes(swarm.view.state, 0) and swarm.view.state.workers.notices[0].convictions == 2
+
+
+def test_at_its_last_chance_a_machine_signs_no_root_even_in_a_crew():
+    """The ledger may still hold its offer to train, as when the run has just gone over to revision 2."""
+    swarm, host = convicted_twice()
+    host.peer._attendance._batch_ms = lambda: 50
+    swarm.advance(4)
+    shares = swarm.sent(UpdateShare), swarm.sent(SliceShare)
+    swarm.expect(lambda: any(0 in crew for crew in swarm.view.crews))
+    assert_no_harm(swarm, 10)
+    updates, slices = ([share for sender, _, share in sent if sender is host] for sent in shares)
+    assert not slices and all(share.result.kind != "root" for share in updates)
+
+
+def test_a_mended_machine_trains_again_at_its_owners_word_until_its_convictions_have_lapsed(monkeypatch):
+    monkeypatch.setattr(standing, "LAPSE_JOBS", 5)
+    swarm, host = convicted_twice()
+    del host.engine.update
+    chance = standing.last_chance(swarm.view.state, 0)
+    swarm.feed(host, fx.Mended(chance - 1))
+    swarm.advance(20)
+    assert not swarm.contributed(host)
+    swarm.feed(host, fx.Mended(chance))
+    swarm.expect(lambda: not swarm.view.state.workers.notices)
 
 
 @pytest.mark.parametrize("times", [1, 1000])

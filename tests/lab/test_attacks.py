@@ -2,6 +2,7 @@
 
 from collections import Counter
 from functools import cache
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -14,13 +15,14 @@ from swarmgrad.lab.promises import Checker
 from swarmgrad.lab.records import simulated_records
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.protocol.effects import Send
-from swarmgrad.protocol.rules import evidence, workers
+from swarmgrad.protocol.rules import evidence, standing, workers
 from swarmgrad.protocol.types.run import Rules
 
 PEERS = 14
 RELAYED = Rules(mesh_peers=8)
 PROVABLE = [name for name, kind in BUILT_IN.items() if kind.punishable]
 UNPROVABLE = [name for name in BUILT_IN if name not in [*PROVABLE, "mixed", "bide", "spoil-calls", "flicker"]]
+BANNED_SOON = [name for name in PROVABLE if name not in ("relapse", "launder")]
 SMALL_TEXT = {"task": "text", "task_options": {"width": 16, "layers": 1, "context": 16, "batch": 8}}
 RELEASED = """
     sign-flip label-flip constant stale little-is-enough inner-product mimic drift imprecise one-value
@@ -45,7 +47,7 @@ def test_every_released_name_still_attacks():
         check_attack(name, {})
 
 
-@pytest.mark.parametrize("name", PROVABLE)
+@pytest.mark.parametrize("name", BANNED_SOON)
 def test_every_liar_is_convicted_and_banned(name):
     """A fork, an honest conviction, a lie that counts or a stall would raise."""
     skirmish = Skirmish(name, PEERS, steps=40, rules=RELAYED).run_until_caught()
@@ -58,13 +60,21 @@ def test_liars_are_caught_on_sizes_alone_and_in_a_shuffled_ring(name):
     assert skirmish.banned == skirmish.attackers and skirmish.checker.view.state.rings.calls
 
 
-def test_a_liar_that_sits_out_its_notices_never_trains_again_after_the_third(monkeypatch):
-    monkeypatch.setattr(evidence, "NOTICE_TRIES", (3, 6, evidence.NOTICE_TRIES[-1]))
+def test_a_liar_that_sits_out_its_notices_is_banned_at_its_third_conviction(monkeypatch):
+    monkeypatch.setattr(standing, "NOTICE_TRIES", (3, 6))
     monkeypatch.setattr(workers, "FORGIVING_STEPS", 4)
-    skirmish = Skirmish("sign-flip", 8, steps=30, settings={"patient": True}, floats=3000).run()
-    state = skirmish.checker.view.state
-    assert not skirmish.banned and state.workers.notices[7].convictions == 3
-    assert workers.is_on_notice(state, 7, 10**9)
+    skirmish = Skirmish("relapse", 8, steps=30, floats=3000).run()
+    assert skirmish.banned == {7} and evidence.third_conviction(skirmish.checker.view.state, 7)
+
+
+def test_a_liar_that_lets_each_conviction_lapse_pays_for_each_lie_with_honest_work(monkeypatch):
+    monkeypatch.setattr(standing, "NOTICE_TRIES", (3, 6))
+    monkeypatch.setattr(standing, "LAPSE_JOBS", 10)
+    skirmish = Skirmish("launder", 8, steps=40, floats=3000).run()
+    lies = [fields["step"] for fields in skirmish.simulation.noted("lied")]
+    offences = [step for step in lies if step - 1 not in lies]
+    assert not skirmish.banned and len(offences) > 1
+    assert all(later - earlier >= 3 + 10 for earlier, later in pairwise(offences))
 
 
 @cache
@@ -122,7 +132,7 @@ def test_the_same_attackers_do_lie_together_once_they_are_too_many():
 class FaultyChip(Attack):
     """Honest code on a machine that always computes one value wrongly."""
 
-    covers = False
+    covers = insists = False
 
     def gradient(self, honest, scene):
         honest[0] += 1000
@@ -130,7 +140,7 @@ class FaultyChip(Attack):
 
 
 def test_a_faulty_chip_is_never_banned_although_attackers_replay_its_shares(monkeypatch):
-    monkeypatch.setattr(evidence, "NOTICE_TRIES", (2, 4, evidence.NOTICE_TRIES[-1]))
+    monkeypatch.setattr(standing, "NOTICE_TRIES", (2, 4))
     profiles = [Profile() for _ in range(PEERS)]
     profiles[1].parts = parts_for(
         f"{__name__}:FaultyChip", first_step=1, settings={"patient": True}, allies=()
@@ -140,7 +150,7 @@ def test_a_faulty_chip_is_never_banned_although_attackers_replay_its_shares(monk
     simulation = Simulation(profiles, steps=30)
     (checker := Checker(simulation, frozenset({12, 13}))).faulty.add(1)
     assert simulation.run_until(lambda: checker.view.step == 30, 300)
-    assert checker.view.state.workers.notices[1].convictions == 3 and not checker.view.state.roll.banned
+    assert checker.view.state.workers.notices[1].convictions == 2 and not checker.view.state.roll.banned
 
 
 @pytest.mark.parametrize("settings", [{"share": 0.001}, {"chance": 0.2}])

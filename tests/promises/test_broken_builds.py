@@ -139,7 +139,7 @@ MUTANTS = {
                 "    is_wrong or draft.check_bls(signers,",
             ),
             # Otherwise all may be suspended before anybody is framed twice, and then no try opens for a ban.
-            Edit("protocol/rules/evidence.py", "banned = workers.", "banned = member in (3, 4) or workers."),
+            Edit("protocol/rules/evidence.py", "banned = stand", "banned = member in (3, 4) or stand"),
         ],
         trials.forged_evidence,
         {"no-honest-ban", "no-suspension", "ban-evidence", "verify"},

@@ -8,7 +8,7 @@ import random
 from collections import Counter
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import clock, ledger, odds, tallies, workers
+from swarmgrad.protocol.rules import clock, ledger, odds, standing, tallies
 from swarmgrad.protocol.rules.events import Conviction, LeftOut
 from swarmgrad.protocol.types.entries import Announcement, Step, Tally, TimeUp
 
@@ -113,9 +113,12 @@ class Swarm(Bench):
 
     def _announcements(self):
         for member in sorted(self.awake):
-            wish = self.attack.batch_ms(self, member) if member in self.hostile else self.speeds[member]
+            wish = self.attack.batch_ms(self, member) if member in self.hostile else self._offer(member)
             if self.state.workers.ready.get(member, 0) != wish:
                 yield self.announcement(member, batch_ms=wish)
+
+    def _offer(self, member):
+        return 0 if standing.last_chance(self.state, member) else self.speeds[member]
 
     def shares(self, work):
         """The signers of each result that the crew has by now."""
@@ -163,7 +166,7 @@ class Swarm(Bench):
     def _signs_slices(self, member):
         if member in self.hostile:
             return self.attack.signs_slices(self, member)
-        return not workers.is_on_notice(self.state, member, self.current.number)
+        return not standing.is_on_notice(self.state, member, self.current.number)
 
     def _is_urgent(self, entries):
         """Leaders hurry only for what the honest wait for, so that attackers cannot spin their order."""

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import ledger, workers
+from swarmgrad.protocol.rules import ledger, standing, workers
 from swarmgrad.protocol.rules.events import Conviction
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.entries import Result
@@ -117,12 +117,12 @@ def test_a_leader_cannot_spoil_the_signature_behind_a_ban():
     assert 5 in ledger.apply(bench.view, data).state.roll.banned
 
 
-def test_a_chip_with_a_lasting_fault_ends_on_notice_for_good_and_is_never_banned():
+def test_a_chip_with_a_lasting_fault_only_votes_in_the_end_and_is_never_banned():
     swarm = Swarm(10)
     swarm.faulty[3] = lambda work: wrong_result(work.name)
     swarm.run(steps=400, seconds=10_000)
-    assert convictions(swarm) == [(3, False)] * 3
-    assert workers.is_on_notice(swarm.state, 3, 10**9) and 3 in swarm.view.voters
+    assert convictions(swarm) == [(3, False)] * 2
+    assert standing.only_votes(swarm.state, 3) and 3 in swarm.view.voters
 
 
 def test_shares_that_are_held_back_across_a_notice_are_one_offence():

@@ -10,7 +10,7 @@ from swarmgrad.crypto.hashing import digest
 from swarmgrad.errors import Invalid
 from swarmgrad.node.succession.changes import changed_records, changed_roll
 from swarmgrad.protocol.quorums import fewest_voters
-from swarmgrad.protocol.rules import inheritance, ledger, order, roll, workers
+from swarmgrad.protocol.rules import inheritance, ledger, order, roll, standing
 from swarmgrad.protocol.rules.state import Notice
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.amendments import Change, Data, Edition, with_edition
@@ -68,7 +68,7 @@ def test_a_conviction_is_remembered_and_its_notice_ends_with_the_run():
     source = Bench(7).begin()
     source.state.workers.notices[6] = Notice(1, 1 << 40, 2)
     heir = successor(source)
-    assert heir.state.workers.notices[6].convictions == 2 and not workers.is_on_notice(heir.state, 6, 1)
+    assert heir.state.workers.notices[6].convictions == 2 and not standing.is_on_notice(heir.state, 6, 1)
     assert not told(source, heir)
     assert told(source, successor(source, convictions={})) == [
         "its record of convictions differs from this peer's for peer 6"
@@ -275,10 +275,15 @@ def test_no_inherited_record_makes_a_rule_fail_under_attack(seed):
     draw = random.Random(seed)
     convictions = {member: draw.choice([1, 2, 3, 4, 1000]) for member in range(8)}
     place = Place(draw.randrange(50), tuple(draw.sample(range(60), 5)))
-    heir = successor(Bench(8), convictions=convictions, place=place, former=tuple(range(7, 7 + seed % 2)))
+    amends = {member: draw.choice([0, 255, 256, 1 << 40]) for member in draw.sample(range(12), 6)}
+    former = tuple(range(7, 7 + seed % 2))
+    heir = successor(Bench(8), convictions=convictions, amends=amends, place=place, former=former)
+    heir._offer = heir.speeds.get  # Every owner lets its machine take its last chance.
     heir.hostile, heir.attack = {liar := draw.randrange(1, 7)}, Lie()
     assert heir.run(steps=6, seconds=600).training.step == 6
-    assert heir.state.workers.notices[liar].convictions == convictions[liar] + 1
+    if convictions[liar] == 1:
+        assert heir.state.workers.notices[liar].convictions == 2
+    assert (liar in heir.state.roll.banned) == (convictions[liar] > 1)
 
 
 def test_a_first_state_on_which_the_rules_would_fail_is_refused():

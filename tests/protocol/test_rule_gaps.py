@@ -4,7 +4,7 @@ import pytest
 
 from swarmgrad.protocol.rules import workers
 
-from .bench import Bench, wrong_result
+from .bench import Bench
 
 
 def open_bug(reason):
@@ -14,22 +14,6 @@ def open_bug(reason):
 def state_times(bench, times):
     ready = bench.state.workers.ready
     bench.commit(*(bench.announcement(m, batch_ms=ms) for m, ms in times.items() if ready.get(m, 0) != ms))
-
-
-@open_bug("every block without crews counts as a try")
-def test_a_suspension_does_not_run_out_while_nobody_trains():
-    bench = Bench(7).begin()
-    work = bench.current.works[0]
-    liar = work.crew[0]
-    bench.commit(bench.tally(work.name, work.crew), bench.tally(work.name, [liar], wrong_result(work.name)))
-    state_times(bench, dict.fromkeys(range(7), 0))
-    bench.close()
-    bench.close("exchange")
-    for _ in range(40):
-        bench.commit(seconds=10)
-    if bench.training.step or liar not in bench.state.workers.notices:
-        pytest.fail("there was a step, or no conviction")
-    assert workers.is_on_notice(bench.state, liar, bench.training.tries + 1)
 
 
 @open_bug("leaving a shuffled ring costs a miss, even with notice")

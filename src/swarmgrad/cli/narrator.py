@@ -55,7 +55,7 @@ _SENTENCES = {
     "skipped": "This peer trains no more until it can compute again: {reason}.",
     "unfit": "This peer only votes from now on: {reason}.",
     "resumed": "Taking part from step {step}.",
-    "banned": "{who} was banned at step {step}, for a wrong result while it was suspended.",
+    "banned": "{who} was banned at step {step}, for another wrong result.",
     "twin": "Warning: {reason}. If you have copied its folder, stop one of the two.",
     "closed": "Nobody can reach this peer at {address}: forward that port on your router. "
     "Meanwhile it takes part from behind NAT.",

@@ -61,6 +61,8 @@ def run(arguments: Namespace) -> None:
         say(f"Not recomputed, so resting on their certificates alone: steps {_ranges(skipped)} ({why}).")
     for ban in report.bans:
         say(f"Peer {ban.peer} was banned in block {ban.height}: {_grounds(ban)}.")
+        for before in ban.earlier:
+            say(f"It had been convicted in block {before.height}: {_grounds(before)}.")
     for peer, height in sorted(report.unseen_bans.items()):
         say(f"Peer {peer} was banned in block {height}: this peer never held that block.")
     _conclude([report, *report.earlier])

@@ -1,4 +1,4 @@
-"""Turns a volunteer's signals, breaks and invitations into events for the peer."""
+"""Turns a volunteer's signals, breaks, invitations and word on its machine into events for the peer."""
 
 import asyncio
 import time
@@ -8,6 +8,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from swarmgrad.errors import DiskError, UserError
+from swarmgrad.node.amending.answers import read_answers
 from swarmgrad.node.amending.consent import reason_to_sit_out
 from swarmgrad.node.breaks import Breaks
 from swarmgrad.node.events import Event, last_request
@@ -18,9 +19,11 @@ from swarmgrad.node.storage.numbers import ASKED, read_number, write_number
 from swarmgrad.node.storage.store import DATABASE
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.lifecycle import Course, Turn
+from swarmgrad.protocol.rules import standing
 
 POLL_SECONDS, BREAK_POLL_SECONDS = 0.05, 1.0
 REPORT_SECONDS = 5.0
+FRESH_START = "it has got a wrong result, so it starts afresh, in case it has kept something damaged"
 
 
 class Unfinished(UserError):
@@ -45,7 +48,7 @@ class Steward:
     ) -> None:
         """`explain` has the words for a stop that is a failure. `address` is for one that may change."""
         parts = Parts(observers=[*observers, self._note_request], on_stop=self._on_stop)
-        self.shell = Shell(home, parts, moved=moved, leave_at=leave_at, stay=stay)
+        self.shell = Shell(home, parts, moved=moved, leave_at=leave_at, stay=stay, starts_afresh=bool(breaks))
         self._home, self._ctx, self._explain = home, self.shell.peer.ctx, explain
         self.interrupted = self._for_good = for_good
         self._register: tuple[int, int] | None = None
@@ -109,6 +112,7 @@ class Steward:
                     self._report_data()
                 if self._address and (address := self._address()) != self._ctx.options.address:
                     self._move_to(address)
+                self._pass_on_mending()
                 self._consider_a_break(course)
                 await asyncio.sleep(POLL_SECONDS)
         except Exception as error:
@@ -127,6 +131,18 @@ class Steward:
         self._considered = enacted
         return reason_to_sit_out(self._home, self.shell.settings, ctx.options.identity.key, ctx.view)
 
+    def _reason_in_convictions(self) -> str:
+        state = self._ctx.view.state
+        goes_on = not state.training.ending and self._ctx.me not in state.roll.banned
+        return FRESH_START if goes_on and self.shell.peer.trainer.is_spent else ""
+
+    def _pass_on_mending(self) -> None:
+        view = self._ctx.view
+        if self._ctx.membership.waits_for_owner(view):
+            mended = read_answers(self._home, view.domain.run_id).mended
+            if mended == standing.last_chance(view.state, self._ctx.me):
+                self.shell.feed(fx.Mended(mended))
+
     def _consider_a_break(self, course: Course) -> None:
         """The owner's limits also end the uploads of a peer that is leaving anyway."""
         if not self._breaks or time.monotonic() <= self._asked_at + BREAK_POLL_SECONDS:
@@ -135,7 +151,8 @@ class Steward:
         if course in (Course.STAYING, Course.SERVING):
             if self._for_good:
                 return  # The peer has yet to start.
-            reason = self._break_reason = reason or self._reason_in_amendments()
+            reason = reason or self._reason_in_amendments() or self._reason_in_convictions()
+            self._break_reason = reason
             if reason and not self.left_for_a_break:
                 self.shell.note("retiring", reason=reason)
         if reason and course is not Course.CLOSING:

@@ -30,6 +30,8 @@ class Options:
     """I give notice at this step, and train on until my seat is gone: an idle one could stall the others."""
     stay: bool = True
     """After the last step, I serve the model until I am told to leave."""
+    starts_afresh: bool = False
+    """My host starts a new process after each conviction, so this one computes nothing more then."""
     watching: bool = False
     """I follow the run, and never ask for a seat."""
     revision: int = field(kw_only=True)

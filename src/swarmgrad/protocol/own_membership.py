@@ -6,7 +6,7 @@ from typing import Protocol
 from swarmgrad.protocol.effects import Issued, Wishes
 from swarmgrad.protocol.options import Options
 from swarmgrad.protocol.quorums import quorum
-from swarmgrad.protocol.rules import seats
+from swarmgrad.protocol.rules import seats, standing
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Block
 from swarmgrad.protocol.types.joining import Application
@@ -45,6 +45,8 @@ class OwnMembership:
         self.needs_entry = False
         """My disk was lost, so I want such a block even if I have no news."""
         self.issued, self.wishes = Issued(), Wishes()
+        self.mended = 0
+        """The last chance that my owner has chosen to take."""
         self.asked_at = 0
         """The height that my last application has named."""
         self.reached: bool | None = None
@@ -90,6 +92,10 @@ class OwnMembership:
     def shuns(self, edition: int) -> bool:
         """Whether my owner has not accepted some amendment up to this one."""
         return any(number <= edition for number in self.wishes.shuns)
+
+    def waits_for_owner(self, view: View) -> bool:
+        """Whether a wrong root could ban me, so that I sign none. No restart or lost disk forgets that."""
+        return standing.last_chance(view.state, self._ctx.me) not in (0, self.mended)
 
     def application(self, address: str, height: int) -> Application | None:
         given = self._ctx.options.application

@@ -96,11 +96,13 @@ class Attack(Struct, dict=True, forbid_unknown_fields=True, kw_only=True):
     """It keeps all evidence against its allies and itself out of the ledger, as far as it can."""
     punishable: ClassVar[bool] = True
     """It signs false results, and so should end up convicted."""
+    insists: ClassVar[bool] = True
+    """It trains on after its second conviction, where honest code waits for its owner."""
     hurries: ClassVar[bool] = False
     """As leader it proposes at once, even with nothing to propose."""
 
     patient: bool = False
-    """A convicted liar sits out its notice and then lies again. Otherwise it signs on, and is banned."""
+    """A convicted liar sits out its notice and then lies again. Otherwise it signs on during it."""
 
     def enlist(self, ctx: Core, allies: frozenset[PeerId], emit: Callable[[Send], None]) -> None:
         self.ctx, self._allies, self._emit = ctx, allies, emit

@@ -60,6 +60,8 @@ APART: dict[str, type[Attack]] = {
     "stonewall": exchange.Stonewall,
     "stretch": exchange.Stretch,
     "straggle": crews.Straggle,
+    "relapse": gradients.Relapse,
+    "launder": gradients.Launder,
     "junk-mail": floods.JunkMail,
     "stuff": floods.Stuff,
     "pester": floods.Pester,

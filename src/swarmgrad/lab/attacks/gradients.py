@@ -128,3 +128,16 @@ class NotFinite(Attack):
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
         return np.resize(np.array([np.nan, np.inf, -np.inf], np.float32), len(honest))
+
+
+class Relapse(SignFlip):
+    """Sits out each suspension and lies again at once, so only its third conviction can ban it."""
+
+    patient: bool = True
+
+
+class Launder(Relapse):
+    """Lies only while no conviction stands, and works honestly until each has lapsed. It is never banned."""
+
+    def bends(self, job: UpdateJob) -> bool:
+        return self.ctx.me not in self.ctx.view.state.workers.notices

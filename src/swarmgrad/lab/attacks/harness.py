@@ -17,7 +17,7 @@ from swarmgrad.protocol.consensus.pool import Pool
 from swarmgrad.protocol.lifecycle import REJECTIONS
 from swarmgrad.protocol.options import Options
 from swarmgrad.protocol.peer import Peer
-from swarmgrad.protocol.rules import evidence, workers
+from swarmgrad.protocol.rules import evidence, standing
 from swarmgrad.protocol.sync.memory import Memory
 from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate, TimeBatch
 from swarmgrad.protocol.types.entries import Entry, Result, Tally
@@ -54,6 +54,8 @@ class HostilePeer(Peer):
             turn=lambda which, *rest, **named: None if which in REJECTIONS else turn(which, *rest, **named),
         )
         attendance._batch_ms = lambda: self.attack.stated_ms(batch_ms())
+        if attack.insists:
+            vars(ctx.membership)["waits_for_owner"] = lambda _: False
         # The hooks go by the try that is open.
         self.trainer.ahead.guesses_jobs = False
         self._honest = _Honest()
@@ -83,7 +85,7 @@ class HostilePeer(Peer):
     def _result(self, job: Any, result: Any) -> Any:
         attack, ctx = self.attack, self.ctx
         if isinstance(job, TimeBatch) and isinstance(result, float):
-            result /= 1 + workers.computes_twice(ctx.view.state, ctx.me)
+            result /= 1 + standing.computes_twice(ctx.view.state, ctx.me)
         if not (isinstance(job, ComputeUpdate) and isinstance(result, Computed)):
             return attack.result(job, result)
         true_root = None if self.engine and self.engine.bent == job.job else result.root
@@ -138,7 +140,7 @@ class HostilePeer(Peer):
         """No crew takes a member on notice, so a liar that signs on goes straight to the leader."""
         state = self.ctx.view.state
         for attempt in () if self._attack.patient else evidence.open_tries(state):
-            if workers.is_on_notice(state, self.ctx.me, attempt.number):
+            if standing.is_on_notice(state, self.ctx.me, attempt.number):
                 job = attempt.works[0].name
                 yield self.attack.sign_result(attempt.number, job, Result("root", derive("lie", job)))
 

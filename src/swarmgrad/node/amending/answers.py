@@ -19,7 +19,7 @@ JOINED = "joined"
 
 
 class Answers(Struct, frozen=True):
-    """The owner's word on one run's amendments, which it names by their numbers."""
+    """The owner's word on one run, whose amendments it names by their numbers."""
 
     run_id: str = ""
     accepted: int = 0
@@ -32,6 +32,8 @@ class Answers(Struct, frozen=True):
     """The run had this one's data when the owner joined it. None until the peer has first caught up."""
     rates_after: int | None = None
     """The same for the rates. It is later in a folder from a release that agreed to any rate."""
+    mended: int = 0
+    """The last chance that the peer may take, as in `rules.standing`."""
     others: tuple["Answers", ...] = ()
     """For the folder's other runs, to which `switch` can lead."""
 

@@ -1,6 +1,6 @@
 """Checking a ban offline, by computing the job whose result the member got wrong."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from swarmgrad.errors import UserError, describe
 from swarmgrad.node.compute.updates import compute_update, slice_of
@@ -48,6 +48,8 @@ class Ban:
     """It is None if the folder lacks the state before the ban's block."""
     obstacle: str = "this peer lacks the ledger's state from before the ban"
     """Why this machine could not compute the job. It is empty once it has, and has got the certified root."""
+    earlier: list["Ban"] = field(default_factory=list)
+    """The two convictions before a third, if the folder has their blocks. Each is checked like a ban."""
 
 
 def recompute(ban: Ban, reader: Reader, model: BoundedModel | None) -> None:
@@ -62,9 +64,10 @@ def recompute(ban: Ban, reader: Reader, model: BoundedModel | None) -> None:
     except Exception as error:  # The task is anybody's code, and its data may be gone.
         ban.obstacle = describe(error)
         return
+    fate = "banned" if dispute.conviction.banned else "convicted"
     require(
         root != dispute.conviction.signed_root,
-        f"peer {ban.peer} was banned in block {ban.height} for a result that this machine gets too",
+        f"peer {ban.peer} was {fate} in block {ban.height} for a result that this machine gets too",
     )
     is_certified = root == dispute.conviction.certified_root
     ban.obstacle = "" if is_certified else "this machine gets a third result, so try another one"

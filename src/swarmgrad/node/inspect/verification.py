@@ -21,13 +21,13 @@ from swarmgrad.node.storage.records import Records
 from swarmgrad.node.storage.store import DATABASE, Store
 from swarmgrad.numeric.bounded import BoundedModel
 from swarmgrad.protocol.core_jobs import WalRecord
-from swarmgrad.protocol.rules import ledger, steps
+from swarmgrad.protocol.rules import evidence, ledger, standing, steps
 from swarmgrad.protocol.rules.events import Conviction
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import Block, StepRecord, decode_block
 from swarmgrad.protocol.types.commits import Commit
 from swarmgrad.protocol.types.records import parse, require
-from swarmgrad.protocol.types.run import FORMAT, format_of
+from swarmgrad.protocol.types.run import FORMAT, PeerId, format_of
 
 _UNEXCUSED = f"is missing, and no file {DATABASE}.pruned-* covers it"
 
@@ -118,6 +118,7 @@ class _Verification:
     def __init__(self, reader: Reader, log: list[holdings.Milestone], rotated: range = range(0)) -> None:
         self._reader, self._log, self._run, self._store = reader, log, reader.run, reader.store
         self.report = Report(reader.run.name, reader.run_id, reader.run.start)
+        self._convictions: dict[PeerId, list[Ban]] = {}
         self._step_at = {0: reader.run.start}
         self._hashes = {reader.run.start: reader.run.calibration.initial_digest}
         self._manifests = {reader.run.start: reader.run.checkpoint}
@@ -184,8 +185,15 @@ class _Verification:
     def _accept(self, before: View, commit: Commit) -> tuple[Block, View]:
         block, view = decode_block(commit.block), ledger.accept(before, commit)
         for event in view.events:
-            if isinstance(event, Conviction) and event.banned:
-                self.report.bans.append(Ban(event.member, block.height, Dispute.of(event, before, view)))
+            if isinstance(event, Conviction):
+                found = Ban(event.member, block.height, Dispute.of(event, before, view))
+                record = self._convictions.setdefault(event.member, [])
+                if not event.banned:
+                    record.append(found)
+                    continue
+                if evidence.third_conviction(view.state, event.member):
+                    found.earlier = record[-standing.MOST_STANDING :]
+                self.report.bans.append(found)
         self.report.ruled.append(block.height)
         return block, view
 
@@ -242,7 +250,7 @@ class _Verification:
     def _replay(self) -> None:
         """One pass, which takes up the next held checkpoint wherever the aggregates break off."""
         bans: dict[int | None, list[Ban]] = {}
-        for ban in self.report.bans:
+        for ban in (each for last in self.report.bans for each in (*last.earlier, last)):
             bans.setdefault(ban.dispute.step if ban.dispute else None, []).append(ban)
         model = self._initial()
         for _, commit in stretches.held(self._store, self.report.blocks):

@@ -6,8 +6,13 @@ from swarmgrad.node.storage.store import Store
 from swarmgrad.protocol.rules import evidence
 from swarmgrad.protocol.rules.events import Conviction
 from swarmgrad.protocol.rules.view import View
+from swarmgrad.protocol.types.run import PeerId
 
-REASON = "it signed a wrong result while it was suspended for an earlier one"
+
+def reason_for(view: View, peer: PeerId) -> str:
+    if evidence.third_conviction(view.state, peer):
+        return "it signed a wrong result for the third time"
+    return "it signed a wrong result while it was suspended for an earlier one"
 
 
 class BanFinder:
@@ -31,7 +36,7 @@ class BanFinder:
                         peer=peer,
                         height=height,
                         step=block.step,
-                        reason=REASON,
+                        reason=reason_for(view, peer),
                         job=tally.job.hex(),
                         wrong_result=tally.result.value.hex(),
                         right_result=self._right.get(peer, ""),

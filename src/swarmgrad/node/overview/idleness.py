@@ -1,16 +1,21 @@
 """Why a member is in no crew, in words that a volunteer understands."""
 
-from swarmgrad.protocol.rules import course, roll, workers
+from swarmgrad.protocol.rules import course, roll, standing, workers
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.records import MAX_COUNT
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.terminal import duration
 
 TOO_SLOW = "it is too slow"
+LAST_CHANCE = (
+    "it has twice got another result than the other members, and a third time would ban it. Its owner should "
+    "run `swarmgrad doctor` and `swarmgrad join --repair`, and compare its libraries with the organizer's. "
+    "Once the fault is mended, `swarmgrad resume --mended` lets it train again"
+)
 
 
 def is_suspended(view: View, member: PeerId) -> bool:
-    return workers.is_on_notice(view.state, member, view.state.training.tries + 1)
+    return standing.is_on_notice(view.state, member, view.state.training.tries + 1)
 
 
 def why_idle(view: View, member: PeerId) -> str:
@@ -20,6 +25,8 @@ def why_idle(view: View, member: PeerId) -> str:
         return ""
     if member not in state.roll.census.members:
         return "it is new, and newcomers begin once enough of the invited members have joined"
+    if standing.only_votes(state, member):
+        return LAST_CHANCE
     if is_suspended(view, member):
         last = state.workers.notices[member].last
         until = "for the rest of the run"

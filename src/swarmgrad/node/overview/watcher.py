@@ -126,7 +126,7 @@ class Watcher:
         if condition == "failed":
             return condition, reason
         if me in view.state.roll.banned:
-            return "banned", bans.REASON
+            return "banned", bans.reason_for(view, me)
         if usage.gave_up:
             return "failed", "the task fails on batch after batch"
         if usage.ended:

@@ -13,10 +13,19 @@ from msgspec.structs import replace
 from swarmgrad.numeric.radii import Radii
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.plugins import helpers_in
-from swarmgrad.protocol.rules import inheritance, roll
+from swarmgrad.protocol.rules import inheritance, roll, standing
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.amendments import Edition, Motion, with_edition
-from swarmgrad.protocol.types.run import Calibration, Dataset, Member, Origin, Run, TaskSpec, name_peers
+from swarmgrad.protocol.types.run import (
+    Calibration,
+    Dataset,
+    Member,
+    Origin,
+    PeerId,
+    Run,
+    TaskSpec,
+    name_peers,
+)
 
 REMEASURED, SHRUNK = 4, 100
 """A founder measures the radius and the first loss again. Only a change by such a factor is named."""
@@ -212,13 +221,31 @@ def changed_roll(new: Run, members: Sequence[Member], ours: Origin) -> Iterator[
             yield f"it counts {getattr(theirs, count)} {words}, and this peer's ledger {getattr(ours, count)}"
 
 
+def _unexplained(theirs: Origin, ours: Origin, *, is_behind: bool) -> dict[str, list[PeerId]]:
+    """Each job earns credit, so the credit that a member has gained bounds what may have lapsed."""
+
+    def owed(origin: Origin, peer: PeerId) -> int:
+        """The jobs until it has no conviction."""
+        convictions = min(origin.convictions.get(peer, 0), standing.MOST_STANDING)
+        return convictions * standing.LAPSE_JOBS - (origin.amends or {}).get(peer, 0)
+
+    gains = {
+        peer: theirs.credit.get(peer, 0) - ours.credit.get(peer, 0) for peer in {*theirs.credit, *ours.credit}
+    }
+    paid = {peer: owed(ours, peer) - owed(theirs, peer) for peer in {*theirs.convictions, *ours.convictions}}
+    return {
+        "credit": [peer for peer, gain in gains.items() if gain < 0 or (gain and not is_behind)],
+        "convictions": [
+            peer for peer, jobs in paid.items() if (jobs > max(0, gains.get(peer, 0)) if is_behind else jobs)
+        ],
+    }
+
+
 def changed_records(theirs: Origin, ours: Origin) -> Iterator[str]:
     """A member that is behind knows only that no credit is lost, and that no batch comes back."""
     is_behind = ours.step < theirs.step
-    for record in "credit", "convictions":
-        given, own = getattr(theirs, record), getattr(ours, record)
-        gains = {peer: given.get(peer, 0) - own.get(peer, 0) for peer in {*given, *own}}
-        if peers := [peer for peer, gain in gains.items() if gain < 0 or (gain and not is_behind)]:
+    for record, peers in _unexplained(theirs, ours, is_behind=is_behind).items():
+        if peers:
             yield f"its record of {record} differs from this peer's for {name_peers(peers)}"
     if not theirs.place.first_left_out:
         ours = inheritance.with_second_chance(ours)

@@ -1,6 +1,6 @@
 """The course of a run: when training begins, when the next try opens, and when the run ends."""
 
-from swarmgrad.protocol.rules import amending, calls, dealing, queue, roll, seats, tries, workers
+from swarmgrad.protocol.rules import amending, calls, dealing, queue, roll, seats, standing, tries, workers
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.state import Census, State
 from swarmgrad.protocol.types.run import Rules, Run
@@ -31,12 +31,15 @@ def advance(draft: Draft) -> None:
     if not is_over:
         return
     calls.conclude(state)
-    if may_train(draft.rules, state):
+    if is_training := may_train(draft.rules, state):
         free, least = workers.free(draft.rules, state), workers.least_signers(draft.rules, state)
         wanted = calls.review(draft, free, least)
         training.current = dealing.new_try(draft, free, least)
         if wanted and training.current:
             calls.call_for(state, wanted)
+    # A pause serves no suspension, unless it would otherwise never end.
+    is_served = training.current or (is_training and workers.lack_only_the_suspended(draft.rules, state))
+    standing.review(state, is_served=bool(is_served))
     training.tries += 1
 
 

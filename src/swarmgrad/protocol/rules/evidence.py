@@ -1,8 +1,8 @@
 """Convictions and bans. Nobody accuses: a share that differs from a certified root is the evidence.
 
-A conviction only puts a member on notice. Honest code signs no share in a try that opened during its
-notice, and only a wrong share from such a try bans. So a faulty machine or a flaky task never gets honest
-code banned.
+Two wrong shares ban: one from a try during its signer's notice, and one that would be its third standing
+conviction. Each try in which either is possible opens after the block that says so, and honest code signs no
+root in it. So a faulty machine or a flaky task never gets honest code banned.
 """
 
 from collections.abc import Iterable
@@ -10,17 +10,13 @@ from collections.abc import Iterable
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from swarmgrad.protocol.rules import workers
+from swarmgrad.protocol.rules import standing, workers
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.events import Conviction
-from swarmgrad.protocol.rules.state import Notice, State, Try
+from swarmgrad.protocol.rules.state import State, Try
 from swarmgrad.protocol.types.blocks import Block
 from swarmgrad.protocol.types.entries import Tally
-from swarmgrad.protocol.types.records import MAX_COUNT
 from swarmgrad.protocol.types.run import PeerId
-
-NOTICE_TRIES = 32, 128, MAX_COUNT
-"""For the first and the second conviction, and then for good."""
 
 
 def open_tries(state: State) -> list[Try]:
@@ -38,34 +34,55 @@ def is_news(state: State, member: PeerId, try_number: int) -> bool:
     return member not in state.roll.banned and (notice is None or try_number >= notice.first)
 
 
+def _is_last_chance(state: State, member: PeerId, attempt: Try) -> bool:
+    """Nobody who signed in a try that opened at revision 1 had to reckon with that."""
+    return attempt.misses is not UNSET and 0 < standing.last_chance(state, member) <= attempt.number
+
+
+def could_ban(state: State, attempt: Try, tally: Tally) -> bool:
+    """Whether this would be a signer's third conviction, if it turned out to be wrong."""
+    signers = tally.signed.signers if tally.result.kind == "root" else ()
+    return any(_is_last_chance(state, member, attempt) for member in signers)
+
+
+def _exhibit(state: State, member: PeerId, attempt: Try, job: bytes, signed: bytes) -> Tally | None:
+    exhibits = attempt.exhibits or () if _is_last_chance(state, member, attempt) else ()
+    mine = (tally for tally in exhibits if member in tally.signed.signers)
+    return next((tally for tally in mine if (tally.job, tally.result.value) == (job, signed)), None)
+
+
 def convict(
-    draft: Draft, members: Iterable[PeerId], try_number: int, job: bytes, signed: bytes, certified: bytes
+    draft: Draft, members: Iterable[PeerId], attempt: Try, job: bytes, signed: bytes, certified: bytes
 ) -> None:
-    state, notices = draft.state, draft.state.workers.notices
+    state, roll = draft.state, draft.state.roll
     for member in sorted(members):
-        if not is_news(state, member, try_number):
+        if not is_news(state, member, attempt.number):
             continue
-        banned = workers.is_on_notice(state, member, try_number)
+        banned = standing.is_on_notice(state, member, attempt.number)
+        if not banned and (exhibit := _exhibit(state, member, attempt, job, signed)):
+            banned, roll.exhibits = True, (roll.exhibits or {}) | {member: exhibit}
         if banned:
-            state.roll.banned[member] = state.height
+            roll.banned[member] = state.height
         else:
-            earlier = notices[member].convictions if member in notices else 0
-            tries = state.training.tries
-            # A successor ends even the last notice, and keeps the count.
-            length = NOTICE_TRIES[min(earlier, len(NOTICE_TRIES) - 1)]
-            notices[member] = Notice(tries + 1, tries + length, earlier + 1)
-        draft.events.append(Conviction(member, try_number, job, signed, certified, banned))
+            standing.suspend(state, member)
+        draft.events.append(Conviction(member, attempt.number, job, signed, certified, banned))
+
+
+def third_conviction(state: State, member: PeerId) -> Tally | None:
+    """The wrong share, if the member was banned for that. `state` may be any later one."""
+    return (state.roll.exhibits or {}).get(member)
 
 
 def behind_ban(state: State, member: PeerId, block: Block) -> Tally | None:
-    """The wrong share in the block that has banned a member. `state` may be any later one.
+    """The wrong share for which this block has banned a member. `state` may be any later one.
 
     A member on notice is in no crew, so a block can hold its share from such a try only as evidence.
     """
     tallies = (
         entry for entry in block.entries if isinstance(entry, Tally) and member in entry.signed.signers
     )
-    return next((tally for tally in tallies if workers.is_on_notice(state, member, tally.try_number)), None)
+    defiant = (tally for tally in tallies if standing.is_on_notice(state, member, tally.try_number))
+    return third_conviction(state, member) or next(defiant, None)
 
 
 def _signed_in_time(attempt: Try, members: frozenset[PeerId], root: bytes) -> frozenset[PeerId]:
@@ -83,7 +100,7 @@ def settle(draft: Draft, attempt: Try, job: bytes, root: bytes) -> None:
                 if claim.result.kind != "root":
                     continue
                 if claim.result.value != root:
-                    convict(draft, claim.signers, each.number, job, claim.result.value, root)
+                    convict(draft, claim.signers, each, job, claim.result.value, root)
                 elif cleared := _signed_in_time(each, work.missed & claim.signers, root):
                     workers.add_to_scores(draft.state, cleared, -1)
                     each.works[at] = replace(work, missed=work.missed - cleared)

@@ -1,9 +1,10 @@
 """What a run hands on to a successor, and the successor's first state.
 
-Each member keeps its number, its credit and its convictions. No notice or score runs on, or a founder could
-keep anybody out of the crews.
+Each member keeps its number, its credit, its convictions and its work towards their lapse. No notice or score
+runs on, since a member that is behind could not check its length.
 """
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from swarmgrad.protocol.rules import clock, order, roll, seats
@@ -30,6 +31,7 @@ def bequest(run: Run, run_id: bytes, state: State) -> Origin:
         names={member: both for member, both in labels.items() if any(both)},
         credit=dict(sorted(workers.credit.items())),
         convictions={member: notice.convictions for member, notice in sorted(workers.notices.items())},
+        amends=dict(sorted(workers.amends.items())) if workers.amends else UNSET,
         batches=state.training.counted,
         data_since=min(run.epochs_since, state.training.step),
         place=_place(run, state.training),
@@ -108,6 +110,8 @@ def take_over(run: Run, origin: Origin, state: State) -> None:
         for member, count in origin.convictions.items()
         if member in founders
     }
+    amends = {member: jobs for member, jobs in (origin.amends or {}).items() if member in founders}
+    state.workers.amends = amends or UNSET
     returned = sorted(batch for batch in set(place.returned) if batch < place.next)
     state.training.counted = origin.batches
     state.training.queue = Queue(

@@ -28,7 +28,8 @@ def claims(state: State) -> Claims:
     named = chain(
         *(roll.former, roll.banned, roll.census.members),
         *(state.last_voters, state.seats.voters, state.next_seats.voters),
-        *(workers.ready, workers.scores, workers.notices, workers.credit),
+        *(workers.ready, workers.scores, workers.notices, workers.amends or (), workers.credit),
+        *(tally.signed.signers for tally in (roll.exhibits or {}).values()),
         *(ring.members for ring in rings if ring),
     )
     yield "only members have a standing", all(0 <= member < count for member in named)

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 from typing import NamedTuple
 
-from swarmgrad.protocol.rules import course, roll, seats, tallies, workers
+from swarmgrad.protocol.rules import course, roll, seats, standing, tallies, workers
 from swarmgrad.protocol.rules.state import Census, Try
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import PeerId, name_peers
@@ -62,11 +62,14 @@ def _lack_of_members(view: View) -> Stall:
 def _lack_of_crews(view: View) -> Stall:
     state, rules = view.state, view.rules
     free, census = workers.free(rules, state), state.roll.census
-    needed = max(workers.least_signers(rules, state), roll.hostile(rules, census) + 1)
+    needed = workers.fewest_for_a_crew(rules, state)
     if len(free) >= needed:
         return Stall()
     lacking = (census.members & roll.members(state)) - free.keys()
-    return _waiting_for(f"too few members can train: a crew needs {needed}, and {len(free)} can", lacking)
+    reason = f"too few members can train: a crew needs {needed}, and {len(free)} can"
+    if waiting := [member for member in lacking if standing.only_votes(state, member)]:
+        reason += f". After two wrong results, {name_peers(waiting)} must run `swarmgrad resume --mended`"
+    return _waiting_for(reason, lacking)
 
 
 def _failure(view: View, attempt: Try) -> Stall:

@@ -9,7 +9,7 @@ from swarmgrad.protocol.rules import odds
 from swarmgrad.protocol.rules.ring import Crew, Ring
 from swarmgrad.protocol.types.amendments import Edition, Motion
 from swarmgrad.protocol.types.blocks import StepRecord
-from swarmgrad.protocol.types.entries import Profile, Result
+from swarmgrad.protocol.types.entries import Profile, Result, Tally
 from swarmgrad.protocol.types.jobs import Plan, UpdateJob
 from swarmgrad.protocol.types.run import Member, PeerId
 
@@ -58,6 +58,8 @@ class Roll(Part, kw_only=True):
     """Members that have left for good, or have been silent for too long. They may come back."""
     banned: dict[PeerId, int] = {}
     """The height of each ban."""
+    exhibits: dict[PeerId, Tally] | UnsetType = UNSET
+    """The wrong share behind each ban for a third conviction. The ban's own block need not hold it."""
     census: Census
 
 
@@ -109,6 +111,7 @@ class Notice(NamedTuple):
     first: int
     last: int
     convictions: int
+    """Those that have not lapsed."""
 
 
 class Workers(Part, kw_only=True):
@@ -118,6 +121,8 @@ class Workers(Part, kw_only=True):
     """Their misses that have not been forgiven yet."""
     forgiven_step: int = 0
     notices: dict[PeerId, Notice] = {}
+    amends: dict[PeerId, int] | UnsetType = UNSET
+    """The jobs of each convicted member that steps have counted, since its last conviction came or lapsed."""
     credit: dict[PeerId, int] = {}
     """The batches of the counted jobs that each member has signed."""
 
@@ -182,6 +187,8 @@ class Try(Part, kw_only=True):
 
     A try that opened at revision 1 has no such record.
     """
+    exhibits: tuple[Tally, ...] | UnsetType = UNSET
+    """The roots that members have signed at their last chance."""
 
 
 class Queue(Part, kw_only=True):

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import evidence, queue, tallies
+from swarmgrad.protocol.rules import evidence, queue, standing, tallies
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.state import Training
 from swarmgrad.protocol.rules.view import View
@@ -72,6 +72,7 @@ def enter(draft: Draft, step: Step) -> None:
             tallies.signers_of(work, work.certified) if work.job in counted and not work.is_trial else ()
         ):
             credit[signer] = credit.get(signer, 0) + len(work.job.batches)
+            standing.count_job(draft.state, signer)
 
 
 def enter_publication(draft: Draft, entry: Publication) -> None:

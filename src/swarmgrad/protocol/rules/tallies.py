@@ -24,14 +24,17 @@ def enter(draft: Draft, tally: Tally) -> None:
     convicts = is_wrong and any(evidence.is_news(state, signer, number) for signer in signers)
     require(at is not None or convicts, "a tally without news")
     message = draft.domain.share(number, tally.job, result)
-    if is_wrong:
+    is_exhibit = evidence.could_ban(state, attempt, tally)
+    if is_wrong or is_exhibit:
         # It may be all that a pruned ledger keeps of a ban's evidence, so it must be valid by itself.
         draft.check_bls(signers, message, tally.signed.signature)
     else:
         draft.check_shares([(tally.signed, message)])
 
+    if is_exhibit:
+        attempt.exhibits = (*(attempt.exhibits or ()), tally)
     if right is not None and is_wrong:
-        evidence.convict(draft, signers, number, tally.job, result.value, right)
+        evidence.convict(draft, signers, attempt, tally.job, result.value, right)
     if at is not None:
         _add(draft, attempt, at, result, signers)
 

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 from msgspec import UNSET
 
-from swarmgrad.protocol.rules import roll
+from swarmgrad.protocol.rules import roll, standing
 from swarmgrad.protocol.rules.state import State
 from swarmgrad.protocol.types.run import PeerId, Rules
 
@@ -16,22 +16,9 @@ FORGIVING_STEPS = 128
 """No clock forgives a miss. Each one lets attackers pick a rounding error, so that must be rare in steps."""
 
 
-def is_on_notice(state: State, member: PeerId, try_number: int) -> bool:
-    notice = state.workers.notices.get(member)
-    return notice is not None and notice.first <= try_number <= notice.last
-
-
-def computes_twice(state: State, member: PeerId) -> bool:
-    """For as long again as its notice has lasted, honest code signs only what it has got twice.
-
-    That halves its speed, which would keep it out of most crews for good if it never ended.
-    """
-    notice = state.workers.notices.get(member)
-    return notice is not None and state.training.tries - notice.last <= notice.last + 1 - notice.first
-
-
 def _may_train(state: State, member: PeerId) -> bool:
-    return member in state.roll.census.members and not is_on_notice(state, member, state.training.tries + 1)
+    is_suspended = standing.is_on_notice(state, member, state.training.tries + 1)
+    return member in state.roll.census.members and not is_suspended
 
 
 def _able(state: State) -> set[PeerId]:
@@ -64,6 +51,16 @@ def least_signers(rules: Rules, state: State) -> int:
     )
     fewest = 2 if len(listed.census.members & roll.members(state)) > 1 else 1
     return min(rules.least_signers, max(fewest, willing - roll.hostile(rules, listed.census)))
+
+
+def fewest_for_a_crew(rules: Rules, state: State) -> int:
+    return max(least_signers(rules, state), roll.hostile(rules, state.roll.census) + 1)
+
+
+def lack_only_the_suspended(rules: Rules, state: State) -> bool:
+    """Whether too few are free for a crew, and the suspended would make up for that."""
+    ready = state.roll.census.members.intersection(state.workers.ready)
+    return len(_able(state)) < fewest_for_a_crew(rules, state) <= len(ready)
 
 
 def add_to_scores(state: State, members: Iterable[PeerId], change: int) -> None:

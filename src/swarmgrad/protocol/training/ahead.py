@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core, Scope
-from swarmgrad.protocol.rules import course, dealing, queue, steps, workers
+from swarmgrad.protocol.rules import course, dealing, queue, standing, steps
 from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate, Outcome, PrepareStep
@@ -93,7 +93,7 @@ class Ahead:
         attempt = None if course.is_stopped(view.run, view.step, ctx.options.stop_at) else training.current
         if guess and guess.job and not guess.is_dealt and attempt and training.last_step == guess.step:
             mine = [(work.name, attempt.columns) for work in attempt.works if ctx.me in work.crew]
-            if mine == [(guess.job.name, guess.job.columns)] and not workers.computes_twice(
+            if mine == [(guess.job.name, guess.job.columns)] and not standing.computes_twice(
                 view.state, ctx.me
             ):
                 guess.is_dealt = True

@@ -8,7 +8,7 @@ from typing import Protocol
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.effects import expiry
-from swarmgrad.protocol.rules import workers
+from swarmgrad.protocol.rules import standing
 from swarmgrad.protocol.rules.state import Try, Work
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.training.ahead import Ahead
@@ -134,7 +134,7 @@ class Stage:
     @property
     def computes_twice(self) -> bool:
         """After a conviction, I make sure that my machine agrees with itself before I sign."""
-        return workers.computes_twice(self.view.state, self.ctx.me)
+        return standing.computes_twice(self.view.state, self.ctx.me)
 
     def certified_root(self, work: int) -> bytes | None:
         if result := self.attempt.works[work].certified:

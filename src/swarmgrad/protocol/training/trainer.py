@@ -1,11 +1,13 @@
 """All that the rest of a peer sees of training. It is told of blocks, and has entries for the next one."""
 
+from math import inf
+
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import ModelState
 from swarmgrad.protocol.net.early import Early
 from swarmgrad.protocol.petitions import UNSIGNED, Petition
-from swarmgrad.protocol.rules import course, evidence, neighbours, steps, workers
+from swarmgrad.protocol.rules import course, evidence, neighbours, standing, steps
 from swarmgrad.protocol.rules.state import Try
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.training.ahead import Ahead
@@ -39,11 +41,24 @@ class Trainer:
         self._early = Early(EARLY_MESSAGES)
         self._timing_step, self._is_unsteady, self._is_unable = 0, False, False
         self._doubts_first_time = True
+        self._first_try = inf
+        """The first in which this process was in a crew."""
 
     @property
     def batch_ms(self) -> int:
         """What my profile should state. It is 0 while I cannot train."""
-        return 0 if self._is_unsteady or self._is_unable else self._timing.batch_ms
+        return self._timing.batch_ms if self._computes and not self._is_unable else 0
+
+    @property
+    def _computes(self) -> bool:
+        """Otherwise I sign no root, even if the ledger has put me in a crew."""
+        return not (self._is_unsteady or self.is_spent or self._ctx.membership.waits_for_owner(self._view))
+
+    @property
+    def is_spent(self) -> bool:
+        """This process may have been convicted. Only a new one drops what the task's libraries have kept."""
+        notice = self._view.state.workers.notices.get(self._ctx.me)
+        return self._ctx.options.starts_afresh and notice is not None and notice.first > self._first_try
 
     @property
     def neighbours(self) -> frozenset[PeerId]:
@@ -71,7 +86,7 @@ class Trainer:
             self._doubts_first_time, self._timing_step = False, training.step
         if self._model and (is_idle or lacks_time) and training.step >= self._timing_step:
             self._timing_step = training.step + RETIMING_STEPS
-            if not (self._is_unsteady or self._is_unable):
+            if self._computes and not self._is_unable:
                 ctx.forever.run(TimeBatch(), self._on_timed)
         self._host.changed()
 
@@ -98,9 +113,11 @@ class Trainer:
                 ctx, self._host, self._timing, self.ahead, scope, view, current, linked, self._on_trouble
             )
             self._attempt = Attempt(stage)
+            if ctx.me in stage.crew_of:
+                self._first_try = min(self._first_try, current.number)
         self._attempt.on_block(view, current)
         if self._model:
-            self._attempt.on_model(self._model, computes=not self._is_unsteady)
+            self._attempt.on_model(self._model, computes=self._computes)
         for sender, message in self._early.take(current.number):
             self._host.receive(sender, message, None)
 
@@ -115,7 +132,7 @@ class Trainer:
         if isinstance(seconds, Unable):
             self._on_trouble(seconds)
         elif seconds is not None:
-            self._timing.record_batch(seconds * (1 + workers.computes_twice(self._view.state, self._ctx.me)))
+            self._timing.record_batch(seconds * (1 + standing.computes_twice(self._view.state, self._ctx.me)))
             self._host.changed()
 
     def _on_trouble(self, trouble: Unsteady | Unable) -> None:

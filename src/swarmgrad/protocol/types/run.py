@@ -314,6 +314,8 @@ class Origin(Struct, frozen=True, forbid_unknown_fields=True):
     place: Place = Place()
     radii: bytes = b""
     """As `numeric.radii.Radii` stores them. If there are none, they begin at the calibration's radius."""
+    amends: dict[MemberId, Count] | UnsetType = UNSET
+    """The jobs that convicted members have done towards the lapse of a conviction."""
 
     @property
     def lineage(self) -> dict[bytes, int]:
