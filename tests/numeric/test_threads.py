@@ -82,5 +82,7 @@ def test_one_value_that_is_not_finite_is_found(place, value):
     use_threads(3)
     values = np.full(FLOATS, np.finfo(np.float32).max)
     assert is_finite(values)
+    assert add_to_mean(values.copy(), values, 1, 3), "the part is tested, and not the sum"
     values[place] = value
     assert not is_finite(values)
+    assert not add_to_mean(np.zeros_like(values), values, 1, 3)

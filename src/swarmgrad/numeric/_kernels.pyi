@@ -48,7 +48,9 @@ def checksum(words: Buffer, first: int, /) -> int:
     """Of 32-bit words, numbered from `first`. Those of a vector's parts add up to its own, modulo 2**64."""
 
 def all_finite(values: Floats, /) -> bool: ...
-def add(total: Floats, part: Floats, begins: bool, divisor: float, /) -> None: ...
+def add(total: Floats, part: Floats, begins: bool, divisor: float, /) -> bool:
+    """Returns whether the part holds a value that is not finite."""
+
 def threads(count: int, /) -> int:
     """Set how many threads a kernel may use, unless `count` is 0, and return that number."""
 

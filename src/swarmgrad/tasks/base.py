@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from swarmgrad.crypto.hashing import Buffer
 from swarmgrad.errors import Inexact, UserError
 from swarmgrad.numeric.specs import OptimizerSpec, TensorSpec
-from swarmgrad.numeric.vectors import add_to_mean, is_finite
+from swarmgrad.numeric.vectors import add_to_mean
 from swarmgrad.protocol.types.run import FULL_EFFORT
 from swarmgrad.tasks.workspace import Workspace
 
@@ -125,9 +125,9 @@ class Task(ABC):
         for place, seed in enumerate(seeds):
             self.between_steps()
             reach(place)
-            if not is_finite(part := self.contribution(parameters, seed, effort, step)):
+            part = self.contribution(parameters, seed, effort, step)
+            if not add_to_mean(self._mean_buffer, part, place, len(seeds)):
                 return part
-            add_to_mean(self._mean_buffer, part, place, len(seeds))
         reach(None)
         return self._mean_buffer
 

@@ -224,7 +224,7 @@ typedef struct {
     void (*nodes)(const uint32_t *key, uint8_t *pairs, int64_t count, uint8_t *digests);
     uint64_t (*checksum)(const uint8_t *bytes, int64_t words, int64_t first);
     bool (*finite)(const float *values, int64_t count);
-    void (*add)(Addition, int64_t count);
+    bool (*add)(Addition, int64_t count);
     void (*wholes)(const float *x, int64_t rows, int64_t columns, bool by_rows, float *out, float *units);
 } Kernels;
 

@@ -310,9 +310,10 @@ static PyObject *add(PyObject *self, PyObject *args) {
     Py_ssize_t count = PyObject_Size(total);
     bool ready = count >= 0 && borrow_floats(&loans, total, count, PyBUF_WRITABLE, &job.total) &&
                  borrow_floats(&loans, part, count, 0, &job.part);
-    if (ready) RUN(kernels->add(job, count));
+    bool found = false;
+    if (ready) RUN(found = kernels->add(job, count));
     give_back(loans);
-    return ready ? Py_NewRef(Py_None) : NULL;
+    return ready ? PyBool_FromLong(found) : NULL;
 }
 
 static PyObject *threads(PyObject *self, PyObject *args) {

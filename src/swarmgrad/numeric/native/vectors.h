@@ -28,8 +28,7 @@ static bool all_finite(const float *values, int64_t count) {
     return !job.found;
 }
 
-static void add_stretch(void *pointer, int64_t first, int64_t stop) {
-    const Addition job = *(Addition *)pointer;
+static void add_stretch(const Addition job, int64_t first, int64_t stop) {
     for (int64_t end; first < stop; first = end) {
         end = first + BLOCK < stop ? first + BLOCK : stop;
         fetch_ahead(job.part + first, 2048, BLOCK * sizeof(float));
@@ -39,4 +38,26 @@ static void add_stretch(void *pointer, int64_t first, int64_t stop) {
     }
 }
 
-static void add(Addition job, int64_t count) { spread(add_stretch, &job, count, STRETCH_FLOATS); }
+enum { CACHED_FLOATS = 1024 };
+
+typedef struct {
+    Addition addition;
+    Search search;
+} TestedAddition;
+
+/* Each run of the part is tested while it is in the cache, so that it is read from memory only once. */
+static void test_and_add(void *pointer, int64_t first, int64_t stop) {
+    TestedAddition *job = pointer;
+    for (int64_t end; first < stop; first = end) {
+        end = first + CACHED_FLOATS < stop ? first + CACHED_FLOATS : stop;
+        add_stretch(job->addition, first, end);
+        find_not_finite(&job->search, first, end);
+    }
+}
+
+/* Returns whether the part holds a value that is not finite. */
+static bool add(Addition addition, int64_t count) {
+    TestedAddition job = {addition, {addition.part, false}};
+    spread(test_and_add, &job, count, STRETCH_FLOATS);
+    return job.search.found;
+}
