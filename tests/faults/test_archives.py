@@ -197,6 +197,23 @@ def test_an_archive_dials_the_roll_until_it_finds_the_one_that_has_its_gap(lost,
     assert len(watcher.peer.network.links.wanted) == 2
 
 
+@pytest.mark.parametrize("lost", ["steps", "blocks"])
+def test_a_members_archive_finds_its_gap_at_one_behind_nat(lost, monkeypatch):
+    monkeypatch.setattr(upkeep, "HISTORY_STEPS", 8)
+    monkeypatch.setattr(horizon, "RECENT_BLOCKS", 32 if lost == "blocks" else 1024)
+    swarm = WatchedSwarm(8, rules={"checkpoint_steps": 4}, hidden=range(4, 8))
+    swarm.archive = True
+    swarm.restart([holder := swarm.hosts[5]])
+    swarm.advance(150 if lost == "blocks" else 50, [holder])
+    for each in swarm.hosts:
+        each.profile.gradient_seconds = 5
+    late = swarm.join(Profile(5, dialable=False))
+    assert swarm.run_until(lambda: swarm.step_of(late) > 40, 120)
+    assert len(lacking(swarm, late)) > 20 and (late.store.first() > 1) == (lost == "blocks")
+    assert swarm.run_until(lambda: not lacking(swarm, late) and late.store.first() == 1, 900)
+    assert holder.number not in late.peer.ctx.links
+
+
 @pytest.mark.parametrize(
     "dialable",
     [

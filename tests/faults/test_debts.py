@@ -14,6 +14,7 @@ from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.storage.shelf import is_right
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.core_jobs import Queue, Shelve
+from swarmgrad.protocol.data import audit
 from swarmgrad.protocol.data.receipts import Receipts
 from swarmgrad.protocol.leaving import LEAVE_SECONDS
 from swarmgrad.protocol.types.amendments import Change, Data, Motion
@@ -120,7 +121,7 @@ def test_after_the_end_the_last_two_members_do_not_leave_on_each_others_word():
 def start(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
     monkeypatch.setattr("swarmgrad.tasks.shards.SHARD_LEVEL", 4)
-    return lambda *given: Swarm(tmp_path, *given)
+    return lambda *given, **rules: Swarm(tmp_path, *given, **rules)
 
 
 def sound(swarm, hosts):
@@ -217,15 +218,34 @@ def test_a_damaged_copy_does_not_count(start, monkeypatch, damaged, gives_receip
     assert "a sound copy of 1 of its shards" in said if damaged else said == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member may delete what it has shown")
-def test_no_shard_is_lost_although_the_only_member_with_room_is_a_liar(start):
-    swarm = start([1.1, 0.03])
-    source, liar, honest = swarm.hosts
-    if not swarm.trains(5):
-        pytest.fail("the run has not begun")
+@pytest.mark.parametrize("share", [0.03, 0.4])
+def test_no_shard_is_lost_although_the_member_with_most_room_is_a_liar(start, share):
+    swarm = start([1.1] + [share] * 6, hostile_percent=15)
+    source, liar, *honest = swarm.hosts
+    assert swarm.trains(5)
     said = leave(swarm, source)
     shutil.rmtree(swarm.folder_of(liar))
-    assert said or sound(swarm, [honest]) == swarm.names
+    assert "of its shards. Keep its folder" in said if share < 0.1 else said == ""
+    assert said or sound(swarm, honest) == swarm.names
+
+
+def test_no_shard_is_lost_although_liars_give_receipts_for_all_and_hold_none(start):
+    swarm = start([0.03] * 3 + [0.3] * 17, hostile_percent=15)
+    source, liars, honest = swarm.hosts[0], swarm.hosts[1:4], swarm.hosts[4:]
+    for liar in liars:
+        receipts = liar.peer.leaving.debts._receipts
+        receipts._answer = lambda *given, answer=receipts._answer: answer(*given[:-1], [True])
+    assert swarm.trains(2)
+    for host in honest:
+        swarm.crash(host)
+        (swarm.folder_of(host) / min(swarm.names)).unlink(missing_ok=True)
+        swarm.start(host)
+    assert leave(swarm, source) == "" and sound(swarm, honest) == swarm.names
+
+
+def test_a_sources_receipt_lets_a_volunteer_go_although_nobody_else_has_room(start):
+    swarm = start([1.1] + [0.03] * 6, hostile_percent=15)
+    assert swarm.trains(5) and leave(swarm, swarm.hosts[1]) == ""
 
 
 @pytest.mark.parametrize("share", [0.1, 1.1])
@@ -239,19 +259,26 @@ def test_the_data_counts_after_the_runs_end_too_since_a_successor_needs_it(start
     assert "of its shards. Keep its folder" in said if share < 1 else said == ""
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="relays carry nothing for a member without a seat"
-)
-def test_a_member_behind_nat_leaves_on_the_receipts_of_another(start):
-    swarm = start([0.03, 1.1, 1.1], (2, 3))
+@pytest.mark.parametrize("for_good", [True, False])
+@pytest.mark.parametrize("hidden", [(2, 3), (2,)], ids=["from behind NAT", "with an open port"])
+def test_a_member_leaves_on_the_receipts_of_one_behind_nat(start, hidden, for_good):
+    swarm = start([0.03, 1.1, 1.1], hidden)
     source, _, keeper, leaver = swarm.hosts
-    if not swarm.trains(5) or leave(swarm, source) or sound(swarm, [keeper]) != swarm.names:
-        pytest.fail("the data has not passed to the members behind NAT")
-    assert leave(swarm, leaver) == ""
+    assert swarm.trains(5) and leave(swarm, source) == "" and sound(swarm, [keeper]) == swarm.names
+    assert complaint(swarm, leaver, fx.Leave(for_good)) == ""
 
 
-def with_archives(count, peers=4):
-    swarm = Simulation([Profile() for _ in range(peers)], steps=10_000, archive=True, floats=4096)
+def test_a_leaver_goes_through_the_members_behind_nat_until_it_finds_the_holder(start, monkeypatch):
+    monkeypatch.setattr(audit, "DISTANT_MEMBERS", 1, raising=False)
+    swarm = start([0.03, 1.1, 1.1] + [0.03] * 5, range(2, 9))
+    assert swarm.trains(5) and leave(swarm, swarm.hosts[0]) == ""
+    assert leave(swarm, swarm.hosts[2]) == "" and sound(swarm, swarm.hosts[3:4]) == swarm.names
+    assert "of its shards. Keep its folder" in leave(swarm, swarm.hosts[3])
+
+
+def with_archives(count, peers=4, hidden=()):
+    profiles = [Profile(dialable=number not in hidden) for number in range(peers)]
+    swarm = Simulation(profiles, steps=10_000, archive=True, floats=4096)
     for host in swarm.hosts[count:]:
         host.peer.ctx.options = replace(host.peer.ctx.options, archive=False)
     assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= 30, 120)
@@ -272,6 +299,28 @@ def test_an_archive_leaves_once_another_has_read_all_its_steps(monkeypatch, dama
     monkeypatch.setattr(heir.store, "read", lambda digest: None if digest in spoilt else read(digest))
     said = leave(swarm, leaver)
     assert "no other archive has shown a sound copy of step 7. Keep" in said if damaged else said == ""
+
+
+def test_an_archive_behind_nat_leaves_on_the_receipts_of_another():
+    swarm = with_archives(2, hidden=(0, 1))
+    assert leave(swarm, swarm.hosts[0]) == ""
+
+
+@pytest.mark.parametrize("fate", ["sound", "lacking", "unreadable"])
+def test_an_archive_owes_the_model_with_which_the_run_began(monkeypatch, fate):
+    monkeypatch.setattr("swarmgrad.tasks.builtin.synthetic.SyntheticTask.portable_initial", False)
+    swarm = Simulation([Profile() for _ in range(4)], steps=10_000, archive=True)
+    assert swarm.run_until(lambda: swarm.step_of(swarm.hosts[0]) >= 3, 120)
+    leaver, *heirs = swarm.hosts
+    pieces = leaver.store.pack_digests("initial", 0)
+    for heir in heirs:
+        if fate == "lacking":
+            heir.store.delete_packs("initial", 1)
+        elif fate == "unreadable":
+            heir.store.read = lambda name, read=heir.store.read: None if name == pieces[-1] else read(name)
+    said = leave(swarm, leaver)
+    assert "a sound copy of step 0. Keep" in said if fate == "unreadable" else said == ""
+    assert said or any(all(map(heir.store.read, pieces)) for heir in heirs)
 
 
 def test_a_step_that_an_archive_cannot_read_just_now_is_still_owed(monkeypatch):

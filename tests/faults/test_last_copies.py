@@ -42,7 +42,7 @@ def make(setup):
 class Swarm(Simulation):
     """Host 0 is the source. Each of the others has room for a share of the data."""
 
-    def __init__(self, folder, shares, behind_nat=(), shards=SHARDS, level=4):
+    def __init__(self, folder, shares, behind_nat=(), shards=SHARDS, level=4, hostile_percent=0):
         (folder / "data").write_bytes(random.Random(0).randbytes(BATCH_BYTES * ((shards << level) + 1)))
         shard_bytes = SHARD_BYTES if level else BLOCK_BYTES
         profiles = [Profile(0.5)] + [
@@ -53,7 +53,7 @@ class Swarm(Simulation):
             )
             for number, share in enumerate(shares, 1)
         ]
-        rules = Rules(workload=Workload(len(profiles), 4), hostile_percent=0)
+        rules = Rules(workload=Workload(len(profiles), 4), hostile_percent=hostile_percent)
         super().__init__(
             profiles, steps=10_000, rules=rules, task="records:make", options={}, data=[folder / "data"]
         )

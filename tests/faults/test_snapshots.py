@@ -26,7 +26,7 @@ from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.canonical import canonical
 from swarmgrad.protocol.types.commits import Certificate, Phase, Vote
 from swarmgrad.protocol.types.entries import Publication
-from swarmgrad.protocol.types.net_messages import Want
+from swarmgrad.protocol.types.net_messages import Give, Want
 from swarmgrad.protocol.types.records import encode
 from swarmgrad.protocol.types.sync_messages import (
     MAX_PIECE_BYTES,
@@ -659,10 +659,7 @@ def test_a_pruned_ledger_knows_its_run():
     assert is_of_another_run(swarm.hosts[0].store, bytes(32), FakeVerifier())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no block vouches for the skipped ones' digests"
-)
-def test_a_member_is_told_of_a_rival_among_the_blocks_that_its_snapshot_skipped():
+def skips_a_block():
     swarm = WatchedSwarm(7, rules=RULES)
     sleeper = swarm.hosts[6]
     swarm.advance(1, swarm.hosts)
@@ -673,8 +670,26 @@ def test_a_member_is_told_of_a_rival_among_the_blocks_that_its_snapshot_skipped(
     outrun(swarm, height)
     swarm.start(sleeper)
     swarm.expect(lambda: swarm.noted("snapshot", sleeper) and swarm.contributed(sleeper))
+    return swarm, sleeper, true
+
+
+@pytest.mark.parametrize("senders", [(1, 2), (1, 1)])
+def test_a_member_is_told_of_a_rival_among_the_blocks_that_its_snapshot_skipped(senders):
+    swarm, sleeper, true = skips_a_block()
     false = structs.replace(true, block=encode(structs.replace(decode_block(true.block), parent=bytes(32))))
-    for sender in 1, 2:
+    for sender in senders:
         swarm.feed(sleeper, fx.Received(sender, Rival(false)))
         swarm.wait(0.5)
-    assert swarm.noted("rival", sleeper)
+    assert [note["peers"] for note in swarm.noted("rival", sleeper)] == ([[1, 2]] if 2 in senders else [])
+
+
+@pytest.mark.parametrize("liars", [(), (3,), (3, 3), (3, 4)])
+def test_only_more_liars_than_the_run_allows_for_can_pass_a_true_skipped_block_off_as_a_rival(liars):
+    swarm, sleeper, true = skips_a_block()
+    for sender in 1, 2:
+        swarm.feed(sleeper, fx.Received(sender, Rival(true)))
+    swarm.wait(2)
+    (question,) = sleeper.peer.follower._rivals.skipped._questions
+    for liar in liars:
+        swarm.feed(sleeper, fx.Received(liar, Give(), Blob.of(b"I dispute: " + question)))
+    assert bool(swarm.noted("rival", sleeper)) == (4 in liars)

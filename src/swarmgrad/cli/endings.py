@@ -29,6 +29,7 @@ _WAITS = {
     Wait.GAPS: "Fetching the steps and the data that this archive still lacks.",
     Wait.LAST_STEP: "Staying until the others have the last step.",
     Wait.HISTORY: "Checking that another archive holds sound copies of this one's steps.",
+    Wait.PUNCHES: "Nobody else has an open port, so this peer relays until the others have linked up.",
     Wait.OWN_DISK: "Fetching the last steps, so that this folder can found a successor.",
 }
 

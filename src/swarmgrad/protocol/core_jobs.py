@@ -251,7 +251,16 @@ class FindGaps(Job[list[tuple[int, StepRecord]]]):
 
 
 class ListSteps(Job[list[int]]):
-    """The steps that have aggregates on my disk, sound or not, oldest first."""
+    """The steps that have aggregates on my disk, sound or not, oldest first.
+
+    The run's start counts as one, if I store the model that it began with.
+    """
+
+    queue = Queue.SERVE
+
+
+class CheckStart(Job[list[bytes]]):
+    """The pieces of the run's first model that I cannot read from my disk now."""
 
     queue = Queue.SERVE
 

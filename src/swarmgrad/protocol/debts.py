@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core
-from swarmgrad.protocol.data.audit import Audit
+from swarmgrad.protocol.data.audit import MOST_WITNESSES, Audit
 from swarmgrad.protocol.data.bequest import Bequest
 from swarmgrad.protocol.data.receipts import Receipts
 from swarmgrad.protocol.follower import Follower
@@ -16,8 +16,6 @@ from swarmgrad.protocol.types.net_messages import Give, Lack, Want
 from swarmgrad.protocol.types.records import Record
 from swarmgrad.protocol.types.run import PeerId
 
-MOST_WITNESSES = 7
-"""Of the voters that I have chosen, so many are almost never all hostile."""
 GAP_SECONDS = 45.0
 """An archive gives up on its gaps once nothing has come for so long."""
 
@@ -26,7 +24,10 @@ class Debts:
     def __init__(self, ctx: Core, network: Network, follower: Follower) -> None:
         self._ctx, self._network, self._follower = ctx, network, follower
         self.audit, self.survey = Audit(ctx, network.loader), Survey(ctx)
-        self._receipts, self._bequest = Receipts(ctx, network.loader), Bequest(ctx, network.heir_search)
+        self._receipts, self._bequest = (
+            Receipts(ctx, network.loader, network.fetcher),
+            Bequest(ctx, network.heir_search),
+        )
 
     def takes(self, sender: PeerId, message: Record, blob: Blob | None) -> bool:
         """Whether nobody else need see this message."""

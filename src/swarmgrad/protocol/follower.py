@@ -7,6 +7,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.containment import own_state
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import SaveBase
@@ -30,7 +31,7 @@ from swarmgrad.protocol.sync.sync import Sync
 from swarmgrad.protocol.types import sync_messages as sync
 from swarmgrad.protocol.types.blocks import Block, decode_block
 from swarmgrad.protocol.types.commits import Commit
-from swarmgrad.protocol.types.net_messages import Want
+from swarmgrad.protocol.types.net_messages import Give, Want
 from swarmgrad.protocol.types.records import Record
 from swarmgrad.protocol.types.run import PeerId
 
@@ -188,7 +189,7 @@ class Follower:
             self.sync.forget(peer)
             self._contacts.pop(peer, None)
 
-    def on_message(self, sender: PeerId, message: Record) -> None:
+    def on_message(self, sender: PeerId, message: Record, blob: Blob | None = None) -> None:
         ctx, network = self._ctx, self._network
         match message:
             case sync.Status():
@@ -199,8 +200,11 @@ class Follower:
             case sync.WantCommits(start) if ctx.serves(sender) and network.may_reply(sender):
                 if start <= self.sync.saved_height and self._may_read(sender, start):
                     self.sync.send_commits(sender, start)
-            case Want():
+            case Want(name):
                 self.stragglers.on_request(sender)
+                self._rivals.skipped.on_request(sender, name)
+            case Give() if blob:
+                self._rivals.skipped.on_blob(sender, blob)
             case sync.Pruned():
                 self._snapshots.on_pruned(sender, message)
                 network.guests.on_welcome(sender)

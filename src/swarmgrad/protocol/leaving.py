@@ -5,7 +5,8 @@ from math import inf
 
 from swarmgrad.protocol.core import NOBODY, Core
 from swarmgrad.protocol.data import holders
-from swarmgrad.protocol.debts import MOST_WITNESSES, Debts
+from swarmgrad.protocol.data.audit import MOST_WITNESSES
+from swarmgrad.protocol.debts import Debts
 from swarmgrad.protocol.effects import Inquire, Leave, Milestone
 from swarmgrad.protocol.follower import Follower
 from swarmgrad.protocol.lifecycle import Course, Owed, Turn, Wait
@@ -22,6 +23,8 @@ NOTICEABLE_SECONDS = 8.0
 """The log names what I still wait for after so long."""
 PATIENCE = {Wait.MEMBERSHIP: QUIET_SECONDS, Wait.LINK: 15.0, Wait.PAUSE: 15.0, Wait.WITNESSES: 15.0}
 """A leave for good fails after so long for one of these. For an heir it waits as long as any leaver."""
+PUNCH_SECONDS = 20.0
+"""The last member with an open port relays for so long, in which the others make three attempts to punch."""
 UNWANTED_SECONDS = 10.0
 """I give up on data once nobody has copied or shown any for so long."""
 
@@ -224,7 +227,20 @@ class Leaving:
         if self.debts.is_passing_on_history(self._last[1]) and not self._reason:
             self._since = self._ctx.now
             return for_data or for_step or Wait.HISTORY
-        return for_data or for_step
+        return for_data or for_step or (Wait.PUNCHES if self._is_last_relay else None)
+
+    @property
+    def _is_last_relay(self) -> bool:
+        """Members behind NAT need me to punch their links, and announce it once they have."""
+        ctx, view = self._ctx, self._ctx.view
+        stayers = ctx.links & view.seated - view.membership.away
+        if self._reason or ctx.has_ended or ctx.me not in view.dialable or stayers & view.dialable:
+            return False
+        return (
+            len(stayers) > 1
+            and not stayers <= view.membership.offering
+            and ctx.now < self._began + PUNCH_SECONDS
+        )
 
     def _wait_for_step(self) -> Wait | None:
         ctx, debts, (height, step) = self._ctx, self.debts, self._last
@@ -273,7 +289,7 @@ class Leaving:
         ctx, audit = self._ctx, self.debts.audit
         moved_at = max(self._began, self._network.server.heirs.copied_at, audit.gained_at, audit.pleaded_at)
         if ctx.now >= moved_at + QUIET_SECONDS and audit.is_answered(moved_at, ctx.now - QUIET_SECONDS):
-            if ctx.now >= moved_at + UNWANTED_SECONDS:
+            if ctx.now >= moved_at + UNWANTED_SECONDS and not audit.is_searching:
                 return None
             if not self._reason:
                 audit.plead()

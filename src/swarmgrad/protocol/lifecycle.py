@@ -93,6 +93,8 @@ class Wait(Enum):
     LAST_STEP = auto()
     HISTORY = auto()
     """No other archive has shown me a copy of some step that my archive holds."""
+    PUNCHES = auto()
+    """The voters who stay are all behind NAT, and may still reach each other only through me."""
     OWN_DISK = auto()
     QUIET = auto()
     ABSENTEES = auto()

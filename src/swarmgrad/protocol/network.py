@@ -142,7 +142,7 @@ class Network:
                 ctx.effects.append(fx.Probe(sender, message.address))
 
     def _holders(self) -> set[PeerId]:
-        return self.loader.links().union(*(search.peers for search in (*self.searches, self.heir_search)))
+        return self.loader.links().union(*(search.dialled for search in (*self.searches, self.heir_search)))
 
     def _on_address(self) -> None:
         for peer in sorted(self._ctx.links):

@@ -125,8 +125,11 @@ class History:
             elif start >= self._store.first():
                 raise
 
+    def stored_start(self) -> Checkpoint:
+        return Checkpoint(self._store, self._run, self._run.start, self._run.checkpoint)
+
     def initial(self) -> BoundedModel | list[bytes]:
-        stored = Checkpoint(self._store, self._run, self._run.start, self._run.checkpoint)
+        stored = self.stored_start()
         if model := stored.load(self.replay):
             return model
         if not self._run.start and (given := self._regenerate()) is not None:

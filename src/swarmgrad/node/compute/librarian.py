@@ -120,8 +120,18 @@ class Librarian:
 
     @perform.register
     def _list_steps(self, job: jobs.ListSteps) -> list[int]:
-        unread = self._store.unread_packs("aggregate")  # First, since one may become readable meanwhile.
-        return sorted(unread.union(step for step, _ in self._store.packs("aggregate")))
+        def numbers(kind: str) -> set[int]:
+            unread = self._store.unread_packs(kind)  # First, since one may become readable meanwhile.
+            return unread.union(number for number, _ in self._store.packs(kind))
+
+        unread, start = self._store.unread_packs("checkpoint"), self._history.stored_start()
+        is_stored = start.step in unread or not start.missing()
+        has_start = 0 in numbers("initial") or (start.step and is_stored)
+        return sorted(numbers("aggregate") | ({start.step} if has_start else set()))
+
+    @perform.register
+    def _check_start(self, job: jobs.CheckStart) -> list[bytes]:
+        return [digest for digest in self._history.stored_start().digests if not self._store.read(digest)]
 
     @perform.register
     def _check_steps(self, job: jobs.CheckSteps) -> set[int]:

@@ -19,8 +19,8 @@ class _Member:
     """I go through my steps with an archive again and again, since it may be copying them."""
 
     is_archive: bool | None = None
-    first: int = 0
-    """The step from which I have last asked."""
+    first: int | None = None
+    """The step from which I have asked, until I have been through them all."""
     due: float = -inf
 
 
@@ -61,11 +61,11 @@ class Bequest:
             self._holders = {step: peer for step, peer in self._holders.items() if peer not in gone}
         if len(self._holders) == len(self._mine):
             return False
-        linked = sorted(peer for peer in ctx.links - gone if peer >= 0)
-        for peer in linked:
+        asked = sorted(peer for peer in (ctx.links | self._search.distant) - gone if peer >= 0)
+        for peer in asked:
             if ctx.now >= (member := self._members.setdefault(peer, _Member())).due:
-                self._ask(peer, member.first)
-        is_hopeful = any(self._members[peer].is_archive is not False for peer in linked)
+                self._ask(peer, member.first or 0)
+        is_hopeful = any(self._members[peer].is_archive is not False for peer in asked)
         if ctx.now < self._dialled_at + DIAL_SECONDS or (is_hopeful and ctx.now < self._gained_at + patience):
             return True
         self._dialled_at = ctx.now if self._search.widen() else -inf
@@ -75,14 +75,15 @@ class Bequest:
         """For the next unheld steps. After the last of them, the next heartbeat begins again."""
         mine, member = self._mine or [], self._members[peer]
         later = (mine[place] for place in range(bisect_left(mine, first), len(mine)))
-        member.first = next((step for step in later if step not in self._holders), 0)
-        member.due = self._ctx.now + LOST_SECONDS * bool(member.first)
-        if member.first:
-            self._ctx.send([peer], Want(from_step(member.first)))
+        member.first = next((step for step in later if step not in self._holders), None)
+        member.due = self._ctx.now
+        if member.first is not None:
+            member.due += LOST_SECONDS
+            self._ctx.send([peer], Want(from_step(member.first)), relay=True)
 
     def hear(self, peer: PeerId, digest: bytes, blob: Blob | None) -> None:
         """A member has sent me this blob, or says that it lacks it."""
-        if not ((member := self._members.get(peer)) and member.first and self._mine):
+        if not ((member := self._members.get(peer)) and member.first is not None and self._mine):
             return
         heading = bytes(receipt(asked := from_step(member.first)).data)
         if blob is None and digest == asked:

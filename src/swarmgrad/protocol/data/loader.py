@@ -168,11 +168,14 @@ class Loader:
 
     def seek(self, names: Sequence[bytes]) -> None:
         """Keep links to those who should hold these shards."""
-        view, numbers = self._ctx.view, [self._number_of(name) for name in names]
-        keepers = (holders.ring(view).keepers(each, self._shards) for each in numbers if each is not None)
-        if (sought := set(view.rules.sources if names else ()).union(*keepers)) != self._sought:
+        sources = self._ctx.view.rules.sources if names else ()
+        if (sought := set(sources).union(*map(self.keepers_of, names))) != self._sought:
             self._sought = sought
             self._relink()
+
+    def keepers_of(self, name: bytes) -> list[PeerId]:
+        number = self._number_of(name)
+        return [] if number is None else holders.ring(self._ctx.view).keepers(number, self._shards)
 
     def adopt(self, name: bytes, giver: PeerId) -> None:
         """Keep a leaver's shard if there is room. One that may return fills no disks that cannot hold all."""
@@ -479,9 +482,8 @@ class Loader:
 
     def _holders(self, name: bytes, first: Sequence[PeerId], last: Sequence[PeerId]) -> list[PeerId]:
         """In the order of asking. Those who probably have a copy go first, to spare the sources."""
-        ctx, number = self._ctx, self._number_of(name)
+        ctx, keepers = self._ctx, self.keepers_of(name)
         sources = ctx.random.sample(ctx.view.run.rules.sources, len(ctx.view.run.rules.sources))
-        keepers = holders.ring(ctx.view).keepers(number, self._shards) if number is not None else []
         likely = ctx.some_links(2) if self._room == 1 else keepers if self._keepers_hold else []
         ranked = dict.fromkeys([*first, *likely, *sources, *self._helpers, *keepers, *last])
         return [peer for peer in ranked if peer != ctx.me]

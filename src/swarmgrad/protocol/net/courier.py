@@ -41,6 +41,8 @@ REMEMBERED_LETTERS = 1024
 JITTER_SECONDS = 0.05
 PARCELS_PER_CREW, MOST_PARCELS = 48, 1024
 """What I pass on for one neighbour in each height or heartbeat. Its letters grow with the crews."""
+SLIGHT_BYTES = 320
+"""Enough for a leaver's requests and their answers. Such a letter needs no seat, and such a blob no room."""
 URGENT_SLICES, URGENT_GRADIENTS = 2, 2
 """What I pass on in a try along with my own step's blobs: for any neighbour, and for all together."""
 MOST_GRADIENTS = 4
@@ -215,12 +217,15 @@ class Courier:
     def _pass_on(self, sender: PeerId, parcel: Parcel, blob: Blob | None) -> None:
         """The signature is left to the receiver, since the link shows who sent this."""
         ctx, view = self._ctx, self._ctx.view
-        returning = sender >= 0 and not blob and relays_are_idle(view)
-        if sender != parcel.signed.signer or not (self._router.serves(sender) or returning):
+        is_slight = len(parcel.signed.body) <= SLIGHT_BYTES or relays_are_idle(view)
+        needs_no_seat = sender >= 0 and not blob and is_slight
+        if sender != parcel.signed.signer or not (self._router.serves(sender) or needs_no_seat):
             return
         if not self._quota.spend(sender):
             return
-        is_spent = blob and self._passed_bytes[sender] > MOST_GRADIENTS * self._gradient
+        is_spent = (
+            blob and blob.size > SLIGHT_BYTES and self._passed_bytes[sender] > MOST_GRADIENTS * self._gradient
+        )
         is_passable = parcel.to in ctx.links and not is_spent
         if not (lane := is_passable and self._router.relayed.lane(sender, parcel.signed, is_vital=False)):
             ctx.send([sender], Returned(parcel.signed.digest))

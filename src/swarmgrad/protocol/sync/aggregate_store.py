@@ -68,10 +68,12 @@ class AggregateStore:
             behind = step <= ctx.view.step
             lacking = [digest for digest in columns if digest not in deposit.blobs]
 
+            usual = self._rare_sources or ()
+
             def ask(digests: list[bytes]) -> None:
                 for digest in digests:
                     sources, delay = (
-                        hint(columns[digest], digest) if hint and not ctx.blobs.held(digest) else ([], 0)
+                        hint(columns[digest], digest) if hint and not ctx.blobs.held(digest) else (usual, 0)
                     )
                     self._get(digest, sizes, deposit.scope, collect, sources, delay=delay, bulk=behind)
 

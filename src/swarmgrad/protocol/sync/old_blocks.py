@@ -63,12 +63,12 @@ class OldBlocks:
 
     def _ask(self) -> None:
         if not self._sources:
-            links = sorted(self._ctx.member_links)
+            links = sorted(self._ctx.member_links | self._search.distant)
             self._sources = self._ctx.random.sample(links, len(links))
         self._wait(PATIENCE_SECONDS, self._pass_on)
         if self._oldest:
             self._awaited = max(1, self._kept, decode_block(self._oldest.block).height - self._span)
-            self._ctx.send(self._sources[-1:], WantCommits(self._awaited), urgency="background")
+            self._ctx.send(self._sources[-1:], WantCommits(self._awaited), urgency="background", relay=True)
 
     def _pass_on(self) -> None:
         self._sources, self._span = self._sources[:-1], MAX_COMMITS

@@ -16,7 +16,8 @@ from swarmgrad.protocol.core_jobs import ReadCommits, ReadFingerprint
 from swarmgrad.protocol.lifecycle import Turn
 from swarmgrad.protocol.net.errands import Errands
 from swarmgrad.protocol.net.relayed import Relayed
-from swarmgrad.protocol.rules import proofs, roll
+from swarmgrad.protocol.rules import proofs
+from swarmgrad.protocol.sync.skipped import Skipped, most_hostile
 from swarmgrad.protocol.sync.snapshots import certifiers
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.blocks import decode_block
@@ -50,6 +51,7 @@ class Rivals:
     def __init__(self, ctx: Core, relayed: Relayed, has_resumed: Callable[[], bool]) -> None:
         self._ctx, self._relayed, self._has_resumed = ctx, relayed, has_resumed
         self._errands = Errands(ctx)
+        self.skipped = Skipped(ctx, self._errands, self._hear_dissent)
         self._busy_until: dict[PeerId, float] = {}
         self._stranger = NOBODY
         """The one guest that I compare with. A ledger that is old enough lists none of the members."""
@@ -177,7 +179,9 @@ class Rivals:
                 self._hear_dissent(peer, block.height)
 
         def compare_fingerprint(mine: bytes) -> None:
-            if not digest(shown).startswith(mine):
+            if not mine:
+                self.skipped.judge(peer, block.height, shown)
+            elif not digest(shown).startswith(mine):
                 self._hear_dissent(peer, block.height)
 
         if peer >= 0 and peer not in self._dissenters:
@@ -185,9 +189,8 @@ class Rivals:
             self._read(peer, block.height, compare_parents, pruned, lane=f"word {block.height % 2}")
 
     def _hear_dissent(self, peer: PeerId, height: int) -> None:
-        ctx, view = self._ctx, self._ctx.view
-        census = view.state.roll.census
-        hostile = max(view.hostile, roll.hostile(view.rules, census))
+        ctx = self._ctx
+        census, hostile = ctx.view.state.roll.census, most_hostile(ctx.view)
         # Only among the present census are the hostile so few.
         self._dissenters &= census.members
         was_reported = len(self._dissenters) > hostile

@@ -187,7 +187,7 @@ class Sync:
         if urgent or peer < 0:
             self._served[peer] = start + len(commits)
         if commits:
-            ctx.send([peer], Commits(start, tuple(commits)), urgency=urgency)
+            ctx.send([peer], Commits(start, tuple(commits)), urgency=urgency, relay=not urgent)
         return urgency
 
     def is_reading_for(self, peer: PeerId) -> bool:
