@@ -33,8 +33,7 @@ def enter(draft: Draft, entry: Announcement) -> None:
     state.workers.ready.pop(member, None)
     if profile.attendance == "here" and profile.batch_ms:
         state.workers.ready[member] = profile.batch_ms
-    if was_needed and not _fills_a_shuffled_place(state, member):
-        # Members that come and go at will could otherwise force calls, each of which spends odds.
+    if state.revision < 2 and was_needed and not _fills_a_shuffled_place(state, member):
         workers.give_miss(state, member)
     if member in draft.rules.sources and profile.attendance == "here":
         queue.hasten(state)

@@ -13,10 +13,11 @@ from fractions import Fraction
 from functools import partial
 from math import isqrt
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import derive
-from swarmgrad.protocol.rules import clock, leaders, odds, pace, roll
+from swarmgrad.protocol.rules import clock, crews, leaders, odds, pace, roll, workers
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.ring import Ring
 from swarmgrad.protocol.rules.state import Call, State
@@ -24,26 +25,20 @@ from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.entries import Tally
 from swarmgrad.protocol.types.run import PeerId
 
-WORTHWHILE_GAIN = Fraction(5, 4)
+GAIN, REST_SECONDS = Fraction(1, 8), 240
+"""A call must promise this gain, and as much again for each recent call. One ceases to count in each rest."""
 OLD_STEPS, OLD_SECONDS = 3, clock.HOUR_SECONDS
 """A ring that is this old in both ways is replaced for any gain."""
-SETBACKS_TO_CALL = 2
-"""After so many a new ring is called for even without a gain. After more, one without a seed takes over."""
+MANY_SETBACKS = 2
+"""After so many, a call would hardly get a seed. After more, a ring must have a place for everybody."""
 CREW_MS, FEW_CREWS = 160, 24
 """Each crew costs every member about so long for its messages in a step. That matters only above a few."""
-LEEWAY, FIRST_LEEWAY = Fraction(6, 5), 2
-"""A member keeps its place until it states so many times the longest time with which the ring began.
-
-A run's first rings allow more, since their times were taken before the machines were under load.
-"""
+TELLING_SEEDS = 3
+"""If so many seeds in a row were dear, whoever made them so is probably still there."""
 LEADERS_DOUBLINGS = 4
 """Only two certificates are this cheap. The leaders' order cannot pay for a wider choice, as a ring does."""
 GATHERED_SHARE = Fraction(4, 5)
 """The first ring waits until so many of the voters are free, since the first few would be one huge crew."""
-
-
-def within_pace(ring: Ring, free: dict[PeerId, int]) -> dict[PeerId, int]:
-    return {member: ms for member, ms in free.items() if ms <= ring.pace_ms and member in ring.places}
 
 
 def review(draft: Draft, free: dict[PeerId, int], least: int) -> Ring | None:
@@ -57,18 +52,85 @@ def review(draft: Draft, free: dict[PeerId, int], least: int) -> Ring | None:
     may_wait = rings.ring is None and state.clock + clock.MIN_TICK_SECONDS <= hostile
     if len(free) <= hostile or (may_wait and len(free) < GATHERED_SHARE * len(state.seats.voters)):
         return None
-    if state.revision >= 2 and lacks_data(state) and _rate(draft, rings.ring, free, least):
+    if state.revision >= 2 and lacks_data(state) and crews.job_rate(draft, rings.ring, free, least):
         return None
     wanted, rate = _best_ring(draft, free, least, hostile)
-    if not rate or not _is_worthwhile(draft, wanted, rate, free, least):
+    if not rate:
+        return None
+    if state.revision < 2:
+        return _review_at_revision_1(draft, wanted, rate, free, least)
+    wanted, setbacks = _with_guests(state, wanted), state.training.setbacks
+    ring = rings.ring and crews.paced_like(draft, rings.ring, wanted, free, least)
+    if (
+        not (ring and ring.allowance)
+        or (setbacks > MANY_SETBACKS and not ring.places.keys() >= crews.within_pace(wanted, free).keys())
+        or _gain(draft, _priced_without_seed(wanted), ring, free, least) >= GAIN
+    ):
+        ring = _without_seed(draft, wanted)
+    rings.ring = ring
+    may_call = wanted.allowance and setbacks < MANY_SETBACKS
+    return wanted if may_call and _is_worth_a_call(draft, wanted, ring, free, least) else None
+
+
+def _with_guests(state: State, ring: Ring) -> Ring:
+    """Only the census is known to hold no more hostile members than the ring allows for."""
+    if not ring.allowance:
+        return ring
+    everybody = state.roll.census.members & roll.members(state)
+    members = tuple(sorted(everybody, key=partial(leaders.rank, state.rings.seed)))
+    return replace(ring, members=members, guests=everybody.difference(ring.members))
+
+
+def _is_seeded(ring: Ring) -> bool:
+    return ring.allowance > 0 and ring.doublings != odds.HASHED_DOUBLINGS
+
+
+def _gain(draft: Draft, new: Ring, old: Ring, free: dict[PeerId, int], least: int) -> Fraction:
+    """By what share the new ring is quicker. Newcomers that have no place in the old one add their share."""
+    if _is_seeded(old):
+        slack = crews.spares(draft, old, free, least)
+        after, before = (crews.step_rate(draft, ring, free, least, slack) for ring in (new, old))
+    else:
+        after, before = (crews.job_rate(draft, ring, free, least) for ring in (new, old))
+    if not before:
+        return Fraction(len(free))
+    working = crews.within_pace(new, free).keys()
+    return after / before - 1 + Fraction(len(working - old.places.keys()), max(1, len(working)))
+
+
+def _is_worth_a_call(draft: Draft, wanted: Ring, ring: Ring, free: dict[PeerId, int], least: int) -> bool:
+    """Whatever gain attackers feign, they get a few calls at once, and then one for each rest."""
+    state = draft.state
+    price = usual_price(wanted.size, wanted.hostile, wanted.allowance, draft.rules.slack)
+    if len(prices := state.rings.prices or ()) == TELLING_SEEDS and not _is_old(state, ring):
+        price = max(price, min(prices))
+    gain = _gain(draft, replace(wanted, doublings=price), ring, free, least)
+    recent = max(0, -((state.clock - (state.rings.rested_at or 0)) // REST_SECONDS))
+    return gain >= GAIN * (1 + recent) or (gain > 0 and not recent and _is_old(state, ring))
+
+
+def _is_old(state: State, ring: Ring) -> bool:
+    return state.training.step >= ring.step + OLD_STEPS and state.clock >= ring.clock + OLD_SECONDS
+
+
+def _review_at_revision_1(
+    draft: Draft, wanted: Ring, rate: Fraction, free: dict[PeerId, int], least: int
+) -> Ring | None:
+    """A ring keeps its pace, with some leeway. A gain of a quarter brings a call, and so do setbacks."""
+    state, ring, setbacks = draft.state, draft.state.rings.ring, draft.state.training.setbacks
+    leeway = Fraction(6, 5) if state.training.step >= OLD_STEPS else 2
+    wanted = replace(wanted, pace_ms=int(wanted.pace_ms * leeway))
+    present = crews.job_rate(draft, ring, free, least)
+    gains = rate >= present * Fraction(5, 4) or (ring and _is_old(state, ring) and rate > present)
+    if ring and (ring.allowance or wanted.allowance) and setbacks < MANY_SETBACKS and not gains:
         return None
     at_once = _without_seed(draft, wanted)
     if (
         not wanted.allowance
-        or state.training.setbacks > SETBACKS_TO_CALL
-        or _rate(draft, at_once, free, least) > _rate(draft, rings.ring, free, least)
+        or setbacks > MANY_SETBACKS
+        or crews.job_rate(draft, at_once, free, least) > present
     ):
-        rings.ring = at_once
+        state.rings.ring = at_once
     return wanted if wanted.allowance else None
 
 
@@ -79,13 +141,21 @@ def lacks_data(state: State) -> bool:
     return "missing" in kinds and "root" not in kinds
 
 
-def _without_seed(draft: Draft, ring: Ring) -> Ring:
+def _priced_without_seed(ring: Ring) -> Ring:
     hashed = replace(ring, allowance=odds.HASHED_ODDS, doublings=odds.HASHED_DOUBLINGS)
-    if hashed.need(0) > ring.hostile:
-        return replace(ring, allowance=0, doublings=0)
+    if hashed.need(0) <= ring.hostile:
+        return hashed
+    members = tuple(member for member in ring.members if member not in (ring.guests or ()))
+    return replace(ring, members=members, guests=UNSET, allowance=0, doublings=0)
+
+
+def _without_seed(draft: Draft, ring: Ring) -> Ring:
+    if not (ring := _priced_without_seed(ring)).allowance:
+        return ring
     # The keys must count, or attackers could work out the order first, and then join at the right numbers.
     members = draft.state.roll.keys, bitmap.pack(ring.members), ring.hostile
-    return _shuffled(hashed, derive("hashed ring", draft.domain.run_id, *members))
+    guests = [bitmap.pack(ring.guests)] if ring.guests else []
+    return _shuffled(ring, derive("hashed ring", draft.domain.run_id, *members, *guests))
 
 
 def _shuffled(ring: Ring, seed: bytes) -> Ring:
@@ -114,7 +184,7 @@ def _best_ring(draft: Draft, free: dict[PeerId, int], least: int, hostile: int) 
         members=tuple(pool),
         hostile=hostile,
         allowance=allowance if shuffle_pays else 0,
-        pace_ms=int(pace_ms * (LEEWAY if state.training.step >= OLD_STEPS else FIRST_LEEWAY)),
+        pace_ms=pace_ms,
         longest_ms=pace.longest(free.values(), hostile, state.training.setbacks),
         step=state.training.step,
         clock=state.clock,
@@ -129,9 +199,9 @@ def _crew_size(draft: Draft, pool: int, pace_ms: int) -> int:
     Those crews have members to spare, so that a few silent ones hold nobody up. They can still fill a step.
     """
     workload = draft.rules.workload
-    crews = max(FEW_CREWS, isqrt(workload.step_batches * pace_ms // CREW_MS))
+    count = max(FEW_CREWS, isqrt(workload.step_batches * pace_ms // CREW_MS))
     return min(
-        draft.state.roll.census.size // crews, pool // -(-workload.step_batches // workload.job_batches)
+        draft.state.roll.census.size // count, pool // -(-workload.step_batches // workload.job_batches)
     )
 
 
@@ -140,32 +210,13 @@ def usual_price(size: int, hostile: int, allowance: int, slack: int) -> int:
     return odds.doublings(0, odds.need_of(size, hostile, allowance)(slack) + slack, slack)
 
 
-def _rate(draft: Draft, ring: Ring | None, free: dict[PeerId, int], least: int) -> Fraction:
-    if ring is None:
-        return Fraction(0)
-    working = within_pace(ring, free)
-    crews = ring.cut(working, least, draft.rules.slack)
-    return pace.rate(len(crews), draft.rules.workload.step_batches, max(working.values(), default=1))
-
-
-def _is_worthwhile(draft: Draft, wanted: Ring, rate: Fraction, free: dict[PeerId, int], least: int) -> bool:
-    state, ring = draft.state, draft.state.rings.ring
-    if (
-        ring is None
-        or not (ring.allowance or wanted.allowance)
-        or state.training.setbacks >= SETBACKS_TO_CALL
-    ):
-        return True
-    present = _rate(draft, ring, free, least)
-    is_old = state.training.step >= ring.step + OLD_STEPS and state.clock >= ring.clock + OLD_SECONDS
-    return rate >= present * WORTHWHILE_GAIN or (is_old and rate > present)
-
-
 def call_for(state: State, ring: Ring) -> None:
     """Only in the block that opens a try, since no honest member has signed a share of that try before."""
     state.rings.odds_left -= ring.allowance
     state.rings.calls += 1
     state.rings.call = Call(ring=ring)
+    if state.revision >= 2:
+        state.rings.rested_at = max(state.clock, state.rings.rested_at or 0) + REST_SECONDS
 
 
 def after_tally(draft: Draft, tally: Tally) -> Call | None:
@@ -185,10 +236,19 @@ def after_tally(draft: Draft, tally: Tally) -> Call | None:
     return call
 
 
-def conclude(state: State) -> None:
-    """A call ends with its try."""
-    rings, call, state.rings.call = state.rings, state.rings.call, None
-    if call and call.seed:
-        rings.ring = _shuffled(call.ring, call.seed)
-        if call.ring.doublings <= LEADERS_DOUBLINGS:
-            rings.seed = call.seed
+def conclude(draft: Draft) -> None:
+    """A call ends with its try. The present ring stays if the seed was so dear that it is the better one."""
+    state, rings = draft.state, draft.state.rings
+    call, rings.call = rings.call, None
+    if not (call and call.seed):
+        return
+    if call.ring.doublings <= LEADERS_DOUBLINGS:
+        rings.seed = call.seed
+    ring = _shuffled(call.ring, call.seed)
+    if state.revision >= 2:
+        rings.prices = (*(rings.prices or ()), ring.doublings)[-TELLING_SEEDS:]
+    if state.revision >= 2 and rings.ring and _is_seeded(rings.ring):
+        free, least = workers.free(draft.rules, state), workers.least_signers(draft.rules, state)
+        if _gain(draft, ring, rings.ring, crews.answering(state, free), least) < 0:
+            ring = replace(rings.ring, step=ring.step, clock=ring.clock)
+    rings.ring = ring

@@ -1,6 +1,17 @@
 """The course of a run: when training begins, when the next try opens, and when the run ends."""
 
-from swarmgrad.protocol.rules import amending, calls, dealing, queue, roll, seats, standing, tries, workers
+from swarmgrad.protocol.rules import (
+    amending,
+    calls,
+    crews,
+    dealing,
+    queue,
+    roll,
+    seats,
+    standing,
+    tries,
+    workers,
+)
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.state import Census, State
 from swarmgrad.protocol.types.run import Rules, Run
@@ -30,9 +41,12 @@ def advance(draft: Draft) -> None:
     workers.review(state)
     if not is_over:
         return
-    calls.conclude(state)
+    if attempt:
+        crews.learn(state, attempt)
+    calls.conclude(draft)
     if is_training := may_train(draft.rules, state):
-        free, least = workers.free(draft.rules, state), workers.least_signers(draft.rules, state)
+        free = crews.answering(state, workers.free(draft.rules, state))
+        least = workers.least_signers(draft.rules, state)
         wanted = calls.review(draft, free, least)
         training.current = dealing.new_try(draft, free, least)
         if wanted and training.current:

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from swarmgrad.numeric.pieces import Shape
 from swarmgrad.protocol.rules import calls, filling, queue, steps
+from swarmgrad.protocol.rules.crews import spares, within_pace
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.ring import Crew, Ring
 from swarmgrad.protocol.rules.state import State, Try, Work
@@ -12,7 +13,7 @@ from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.run import PeerId
 
 MEMBERS_PER_MISS, MOST_SPARES = 40, 3
-"""Crews get a spare member for each fortieth of the ring that has a miss."""
+"""At revision 1, crews get a spare member for each fortieth of the ring that has a miss."""
 
 
 def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
@@ -21,8 +22,11 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
     if ring is None:
         return None
     # Each setback doubles what a crew can lose, until the whole ring is one crew.
-    slack = _usual_slack(draft, ring) + 2 ** min(training.setbacks, len(ring.members).bit_length()) - 1
-    working, disputes = calls.within_pace(ring, free), _disputes(draft.state)
+    slack = (
+        _slack_at_revision_1(draft, ring) if draft.state.revision < 2 else spares(draft, ring, free, least)
+    )
+    slack += 2 ** min(training.setbacks, len(ring.members).bit_length()) - 1
+    working, disputes = within_pace(ring, free), _disputes(draft.state)
     # Whoever has lost a dispute sits out this try, or liars would spoil each other's trials.
     suspects = frozenset[PeerId]().union(*(work.missed for work in disputes))
     if not (crews := ring.cut(working.keys() - suspects, least, slack) or ring.cut(working, least, slack)):
@@ -53,7 +57,7 @@ def _with_gaps(state: State, ring: Ring) -> Ring:
     return replace(ring, gone=gone) if gone and state.revision >= 2 else ring
 
 
-def _usual_slack(draft: Draft, ring: Ring) -> int:
+def _slack_at_revision_1(draft: Draft, ring: Ring) -> int:
     """If misses are common, one of many crews fails in every try. Larger ones cost less than that wait."""
     workload, size = draft.rules.workload, len(ring.members)
     crews = size // ring.need(0)

@@ -23,7 +23,7 @@ def room(task: TaskSpec, workload: Workload) -> int:
 def most_batches(draft: Draft) -> int:
     """In a job of the try that opens now."""
     state, training, ring = draft.state, draft.state.training, draft.state.rings.ring
-    is_first = training.last_step is None and ring is not None and len(ring.members) > SEEDLESS_MEMBERS
+    is_first = training.last_step is None and ring is not None and ring.size > SEEDLESS_MEMBERS
     if state.revision < 2 or is_first or training.setbacks >= SETBACKS_TO_SHORTEN:
         return draft.rules.workload.job_batches
     return room(draft.run.task, draft.rules.workload)

@@ -2,10 +2,15 @@
 
 A stretch is a run of neighbours in the ring, and its gaps are those of them who do not sign. Signers are
 enough if they stand so close together in some stretch that they are almost never all hostile.
+
+A guest is a member that was not ready to train when the ring was called for. It is shuffled with the others,
+and counts as a signer but never as a gap. That costs no odds, since the need already supposes that all the
+hostile are among those who were ready (journal/guests-in-the-ring.md).
 """
 
 from collections.abc import Collection, Container
 from functools import cached_property
+from itertools import accumulate
 from operator import sub
 
 from msgspec import UNSET, Struct, UnsetType
@@ -37,38 +42,55 @@ class Ring(Struct, frozen=True, dict=True):
     """Its crews have at least so many members, even if fewer would be enough."""
     gone: frozenset[PeerId] | UnsetType = UNSET
     """In a try's copy, the members who were off the roll when it opened."""
+    guests: frozenset[PeerId] | UnsetType = UNSET
+
+    @property
+    def size(self) -> int:
+        """Without the guests."""
+        return len(self.members) - len(self.guests or ())
 
     @cached_property
     def places(self) -> dict[PeerId, int]:
-        gone = self.gone or ()
-        return {member: place for place, member in enumerate(self.members) if member not in gone}
+        """In the ring's order. A guest stands just before the next other member, and has the same number."""
+        gone, guests = self.gone or (), self.guests or ()
+        numbers = accumulate((0 if member in guests else 1 for member in self.members), initial=0)
+        return {m: place for m, place in zip(self.members, numbers, strict=False) if m not in gone}
 
     @cached_property
     def need(self) -> odds.Need:
-        return odds.need_of(len(self.members), self.hostile, self.allowance, self.doublings)
+        return odds.need_of(self.size, self.hostile, self.allowance, self.doublings)
+
+    def _gaps_before(self, signers: Collection[PeerId]) -> tuple[list[int], int]:
+        """For each of these members in the ring's order, the gaps before it. Also the gaps in all."""
+        guests, found, filled = self.guests or (), list[int](), 0
+        for place, fills in sorted((self.places[signer], signer not in guests) for signer in signers):
+            found.append(place - filled)
+            filled += 1 if fills else 0
+        return found, self.size - filled
 
     def is_enough(self, signers: Collection[PeerId], least: int) -> bool:
         """Whether these different members can certify a result. `least` raises the need of any stretch."""
-        places = sorted(self.places[signer] for signer in signers if signer in self.places)
-        if len(places) > self.hostile:
-            return len(places) >= least
-        around = places + [place + len(self.members) for place in places]
-        for count in range(max(least, self.need(0)), len(places) + 1):
-            shortest = min(map(sub, around[count - 1 :], places)) + 1
-            if count >= self.need(shortest - count):
-                return True
-        return False
+        placed = [signer for signer in signers if signer in self.places]
+        if len(placed) > self.hostile:
+            return len(placed) >= least
+        if len(placed) < (fewest := max(least, self.need(0))):
+            return False
+        before, in_all = self._gaps_before(placed)
+        around = before + [gaps + in_all for gaps in before]
+        counts = range(fewest, len(placed) + 1)
+        return any(count >= self.need(min(map(sub, around[count - 1 :], before))) for count in counts)
 
     def cut(self, workers: Container[PeerId], least: int, slack: int = 0) -> list[Crew]:
         """The smallest crews of neighbouring workers that are still enough when `slack` of them fail."""
-        crews, rest = list[Crew](), list[PeerId]()
-        for place, member in enumerate(self.members):
+        crews, rest, skipped, guests = list[Crew](), list[PeerId](), 0, self.guests or ()
+        for member in self.members:
             if member in workers:
                 rest.append(member)
-                skipped = place - self.places[rest[0]] + 1 - len(rest)
                 if len(rest) >= max(self.crew_size, slack + max(least, self.need(skipped + slack))):
                     crews.append(tuple(rest))
-                    rest = []
+                    rest, skipped = [], 0
+            elif rest and member not in guests:
+                skipped += 1
         if crews:
             return [*crews[:-1], (*crews[-1], *rest)]
         return [tuple(rest)] if self.is_enough(rest, least) else []

@@ -142,6 +142,12 @@ class Rings(Part, kw_only=True):
     odds_left: int = odds.RUN_ODDS
     calls: int = 0
     call: Call | None = None
+    rested_at: int | UnsetType = UNSET
+    """The ledger's time from which no earlier call counts as recent."""
+    prices: tuple[int, ...] | UnsetType = UNSET
+    """The `doublings` of the latest seeds."""
+    strain: int | UnsetType = UNSET
+    """The percentage of their speed that steps may give up for spare members. Failed crews raise it."""
 
 
 class Claim(Struct, frozen=True):
