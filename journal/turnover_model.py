@@ -10,11 +10,10 @@ import sys
 from fractions import Fraction
 from importlib import import_module
 
-from tests.protocol import attacks, swarm
-
 from swarmgrad.node.setup import workload
 from swarmgrad.protocol.rules import tallies
 from swarmgrad.protocol.types.run import Rules
+from tests.protocol import attacks, swarm
 
 BLOCK_SECONDS, DUSK_SECONDS, SECONDS = 2, 120, 2400
 LAPSES = 50
@@ -95,8 +94,8 @@ def main(members, batch_ms, percent, attack, seed, *settings):
         steps, counted = model.training.step - step, model.training.counted - counted
         ring = model.state.rings.ring
         print(
-            f"{counted / (model.now - began):6.2f}/s {counted / steps:5.0f} in a step, {failed:3} of {steps:3}",
-            f"failed, {model.state.rings.calls:2} calls, need {ring.need(0):2}",
+            f"{counted / (model.now - began):6.2f}/s {counted / steps:5.0f} in a step,",
+            f"{failed:3} of {steps:3} failed, {model.state.rings.calls:2} calls, need {ring.need(0):2}",
             end=" | ",
         )
     print(*sys.argv[1:])

@@ -47,8 +47,8 @@ def test_a_large_swarm_with_quick_batches_cuts_fewer_crews_that_can_spare_member
     assert quick.current.phase == "exchange"
 
 
-def test_the_crews_of_a_large_swarm_get_spare_members_once_misses_are_common():
-    bench = Bench(1000).begin(batch_ms=2500)
+def test_at_revision_1_the_crews_of_a_large_swarm_get_spare_members_once_misses_are_common():
+    bench = Bench(1000, revision=1).begin(batch_ms=2500)
     late = bench.current.works[:60]
     bench.commit(*bench.certify_all(but=late), *(bench.tally(work.name, work.crew[1:]) for work in late))
     bench.close()
@@ -120,8 +120,8 @@ def test_a_call_without_a_seed_costs_its_odds():
     assert rings.odds_left == odds.RUN_ODDS - call.ring.allowance - rings.call.ring.allowance
 
 
-def test_a_member_that_gets_a_little_slower_keeps_its_place():
-    bench = Bench(100).begin()
+def test_at_revision_1_a_member_that_gets_a_little_slower_keeps_its_place():
+    bench = Bench(100, revision=1).begin()
     bench.commit(bench.announcement(0, batch_ms=2000), bench.announcement(1, batch_ms=2100))
     bench.calm_step()
     assert {0, 1}.intersection(set().union(*bench.view.crews)) == {0}
@@ -131,7 +131,7 @@ def test_a_few_gaps_bring_no_call_until_the_ring_is_old():
     bench = Bench(400).begin()
     resting = bench.current.ring.members[3::20]
     bench.commit(*(bench.announcement(member) for member in resting))
-    assert bench.state.workers.scores == dict.fromkeys(resting, 1)
+    assert not bench.state.workers.scores
     for _ in range(3):
         bench.calm_step()
     assert bench.state.rings.calls == 1
@@ -140,18 +140,18 @@ def test_a_few_gaps_bring_no_call_until_the_ring_is_old():
     assert bench.state.rings.calls == 2
 
 
-def test_setbacks_bring_larger_crews_and_a_new_ring():
-    bench, sizes = Bench(100).begin(), []
+@pytest.mark.parametrize(("revision", "calls", "crews"), [(1, 8, 12), (2, 1, 14)])
+def test_setbacks_bring_larger_crews_and_at_revision_1_new_rings(revision, calls, crews):
+    bench, sizes = Bench(100, revision=revision).begin(), []
     for _ in range(8):
         sizes.append(len(bench.view.crews))
         bench.commit(*bench.certify_all())
         bench.close("exchange")
-    assert (
-        sizes == sorted(sizes, reverse=True) and (sizes[0], sizes[-1]) == (14, 1) and bench.state.rings.call
-    )
+    assert sizes == sorted(sizes, reverse=True) and (sizes[0], sizes[-1]) == (14, 1)
+    assert bench.state.rings.calls == calls
     bench.calm_step()
     bench.calm_step()
-    assert len(bench.view.crews) == 12
+    assert len(bench.view.crews) == crews
 
 
 def two_trainers_among_seven(slower_ms):

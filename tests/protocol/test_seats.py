@@ -6,6 +6,7 @@ from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import admission, roll
 from swarmgrad.protocol.types.entries import InvitationNews, Invitations
 from swarmgrad.protocol.types.joining import Delegation
+from swarmgrad.protocol.types.run import Workload
 
 from .bench import Bench
 
@@ -84,7 +85,7 @@ def test_early_newcomers_neither_vote_nor_train_while_they_may_all_be_hostile():
 
 
 def test_a_founder_that_trained_alone_does_not_draw_the_first_seed():
-    bench = Bench(1, least_signers=1).begin()
+    bench = Bench(1, least_signers=1, workload=Workload(100, 200)).begin()
     bench.calm_step()
     bench.admit(range(1, 100))
     bench.commit(*(bench.announcement(m, batch_ms=1000) for m in range(1, 100)))

@@ -5,6 +5,7 @@ journal/guests-in-the-ring.md has the races that chose these rules and their con
 
 from fractions import Fraction
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from swarmgrad.protocol.rules import clock, filling, pace
@@ -67,7 +68,7 @@ def learn(state: State, attempt: Try) -> None:
     if state.revision >= 2 and attempt.ring.allowance:
         has_failed = any(work.certified is None for work in attempt.works)
         strain = (state.rings.strain or 0) + (FAILURE_PERCENT if has_failed else -1)
-        state.rings.strain = max(0, min(strain, MOST_STRAIN_PERCENT))
+        state.rings.strain = min(strain, MOST_STRAIN_PERCENT) if strain > 0 else UNSET
 
 
 def spares(draft: Draft, ring: Ring, free: dict[PeerId, int], least: int) -> int:
