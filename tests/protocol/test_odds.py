@@ -28,7 +28,7 @@ def chance_of_capture(ring):
 
 
 def share_of_orders_captured(ring, hostile_guests, honest_guests):
-    """Goes through every way to place the hostile and the guests. The hostile that are no guests are ready."""
+    """Goes through every way to place the hostile and the guests."""
     places = range(ring.size + hostile_guests + honest_guests)
     verdicts = [
         ring_of(places, ring.hostile, ring.allowance, hostile_ones + honest_ones).is_enough(hostile, 1)
@@ -57,9 +57,7 @@ def test_enough_agrees_with_a_search_through_every_stretch_of_a_ring_with_guests
         ring = ring_of(range(60), 12, odds.CERTAIN // 20, guests)
         first, width = draws.randrange(60), draws.randrange(12, 30)
         signers = {(first + place) % 60 for place in draws.sample(range(width), draws.randrange(5, 13))}
-        stretches = (
-            {(start + i) % 60 for i in range(length)} for start in signers for length in range(1, 61)
-        )
+        stretches = ({(start + i) % 60 for i in range(n)} for start in signers for n in range(1, 61))
         verdicts.append(any(len(s & signers) >= ring.need(len(s - signers - guests)) for s in stretches))
         assert ring.is_enough(signers, least=1) == verdicts[-1]
         assert all(ring.is_enough(crew, 1) for crew in ring.cut(signers, 1))
@@ -82,6 +80,5 @@ def test_all_rings_of_a_run_with_turnover_and_attackers_stay_within_its_odds(see
             guests |= ring.guests & set().union(*swarm.view.crews)
     assert len(spent) > 2 and len(guests) > 30
     assert all(chance <= Fraction(allowance, odds.CERTAIN) for allowance, chance in spent.items())
-    assert sum(spent) <= odds.RUN_ODDS - swarm.state.rings.odds_left and sum(spent.values()) < Fraction(
-        1, 1000
-    )
+    assert sum(spent) <= odds.RUN_ODDS - swarm.state.rings.odds_left
+    assert sum(spent.values()) < Fraction(1, 1000)

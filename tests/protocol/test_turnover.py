@@ -107,7 +107,7 @@ def test_a_member_that_has_vanished_gets_no_crew_and_no_miss():
     assert working(bench) == set(range(1, 100)) and not bench.state.workers.scores
 
 
-@pytest.mark.parametrize(("batch_ms", "failures"), [(50, 1), (5000, 2)])
+@pytest.mark.parametrize(("batch_ms", "failures"), [(50, 1), (5000, 3)])
 def test_failed_crews_bring_spare_members_for_a_while_and_sooner_if_batches_are_quick(batch_ms, failures):
     bench = Bench(100).begin(batch_ms)
     for _ in range(failures):

@@ -16,8 +16,8 @@ from swarmgrad.protocol.types.run import PeerId
 
 STEP_MS = 3000
 """About what a step takes beside its jobs. It only weighs smaller crews against larger ones."""
-FAILURE_PERCENT, MOST_STRAIN_PERCENT = 12, 48
-"""A try with a failed crew adds so much to the strain, and any other takes away one."""
+FAILURE_PERCENT, MOST_STRAIN_PERCENT = 12, 36
+"""A try with a failed crew adds one for every two crews to the strain, up to so much. Others take one."""
 MOST_SPARES = 5
 QUIET_TICKS = 1
 """A member that no block has shown for so long has probably vanished."""
@@ -67,7 +67,9 @@ def learn(state: State, attempt: Try) -> None:
     """Call this when a try is over."""
     if state.revision >= 2 and attempt.ring.allowance:
         has_failed = any(work.certified is None for work in attempt.works)
-        strain = (state.rings.strain or 0) + (FAILURE_PERCENT if has_failed else -1)
+        strain = (state.rings.strain or 0) + (
+            min(FAILURE_PERCENT, len(attempt.works) // 2) if has_failed else -1
+        )
         state.rings.strain = min(strain, MOST_STRAIN_PERCENT) if strain > 0 else UNSET
 
 
