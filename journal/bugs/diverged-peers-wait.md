@@ -14,7 +14,10 @@ A common step at which to stop was the first idea. But peers measure at differen
 
 **Cost.** A peer that is cut off for 20 s after more than 16 steps of a spike stops. Started again, it goes on.
 
-**Open.** A peer still only waits if it does not evaluate, or if the parameters are finite and it has measured too little of the blow-up, as after a restart (Z41). It could measure an earlier step from its folder, which was not tried.
-`test_a_peer_that_restarts_in_a_long_divergence_gives_up_like_one_that_saw_it_all` in `tests/node/test_giving_up.py` is a strict expected failure.
+**After a restart** a peer had measured too little of the blow-up, and waited for ever (Z41). It now replays the last 17 steps from its folder, and gives up if the loss was blown up in each. That takes a second model's memory, but only in a pause with a blown-up loss.
+
+An ending in the ledger lost. It would end a run for good on a measurement that nobody can check, and a restart undoes a peer's own wrong verdict.
+
+**Open.** A peer still only waits if it does not evaluate, or if it holds none of those steps, as just after a snapshot.
 
 **Test.** `tests/node/test_giving_up.py`.

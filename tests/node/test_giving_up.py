@@ -15,11 +15,12 @@ from swarmgrad.numeric.specs import OptimizerSpec
 from swarmgrad.protocol.effects import Milestone
 
 
-def gives_up(losses, pauses, weight=0.0):
+def gives_up(losses, pauses, weight=0.0, stored=None):
     """Whether a peer stops that has measured `losses` by step, and then has its swarm pause or go on."""
     engine = SimpleNamespace(
         run=WatchedSwarm(1, options={"floats": 300}).run, model=SimpleNamespace(parameters=np.zeros(1))
     )
+    engine.losses_from = lambda first: [each for each in (stored or {}).items() if each[0] >= first]
     jobs = []
     evaluator = evaluation.Evaluator(engine, SimpleNamespace(submit=jobs.append), print)
     for step, loss in losses.items():
@@ -75,14 +76,14 @@ def test_a_member_that_is_in_no_crew_measures_the_loss_too():
     assert len(jobs) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts only the steps that it has measured")
-def test_a_peer_that_restarts_in_a_long_divergence_gives_up_like_one_that_saw_it_all(monkeypatch):
+@pytest.mark.parametrize(("steps", "has_lasted"), [(12, False), (24, True)])
+def test_a_peer_that_restarts_in_a_divergence_gives_up_like_a_witness(monkeypatch, steps, has_lasted):
     ruinous = OptimizerSpec("sgd", learning_rate=100)
     monkeypatch.setattr(simulation, "default_optimizer", lambda *_: ruinous)
     swarm = WatchedSwarm(1, archive=True, options={"floats": 300})
     engine, workers = swarm.hosts[0].engine, SimpleNamespace(submit=id)
     witness, restarted = (evaluation.Evaluator(engine, workers, print) for _ in range(2))
-    for _ in range(24):
+    for _ in range(steps):
         swarm.advance(1, swarm.hosts)
         witness.measure()
 
@@ -94,6 +95,10 @@ def test_a_peer_that_restarts_in_a_long_divergence_gives_up_like_one_that_saw_it
             return True
         return False
 
-    if not stops_in_a_pause(witness):
-        pytest.fail("the run has not diverged")
-    assert stops_in_a_pause(restarted)
+    assert stops_in_a_pause(restarted) == stops_in_a_pause(witness) == has_lasted
+
+
+@pytest.mark.parametrize("sound_step", [25, 33, 41])
+def test_one_sound_step_among_the_replayed_ones_shows_a_new_spike(sound_step):
+    assert gives_up({42: 1e9}, [True], stored=dict.fromkeys(range(43), 1e9))
+    assert not gives_up({42: 1e9}, [True], stored=dict.fromkeys(range(43), 1e9) | {sound_step: 0})

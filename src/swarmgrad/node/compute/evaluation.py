@@ -3,9 +3,18 @@
 import asyncio
 import time
 from collections.abc import Callable
+from contextlib import suppress
+from itertools import takewhile
 from math import inf, nan
 
-from swarmgrad.node.compute.divergence import PATIENCE_STEPS, Watch, blown_up, is_finite, require_success
+from swarmgrad.node.compute.divergence import (
+    PATIENCE_STEPS,
+    Watch,
+    blown_up,
+    has_blown_up,
+    is_finite,
+    require_success,
+)
 from swarmgrad.node.compute.engine import Engine
 from swarmgrad.node.compute.workers import Workers
 from swarmgrad.protocol.core_jobs import Job, Queue
@@ -17,6 +26,7 @@ FIRST_TIME_SHARE = 0.2
 MIN_INTERVAL_SECONDS = 0.5
 DESERTED_SECONDS = 20.0
 """After so long a pause, a loss that has stayed blown up shows why the others have gone."""
+TELLING_STEPS = PATIENCE_STEPS // 2 + 1
 
 Measurement = tuple[int, dict[str, float]]
 
@@ -90,10 +100,21 @@ class Evaluator:
 
     def _judge(self, step: int, loss: float, *, lost: bool) -> None:
         """Parameters that are `lost` never recover. Else only measured steps count, as a spike may be new."""
-        self._watch.run = self._engine.run
+        run = self._watch.run = self._engine.run
         self._watch.check(step, loss)
-        if self._deserted and (lost or self._watch.bad_steps(step) > PATIENCE_STEPS // 2):
-            raise blown_up(self._engine.run, step, loss)
+        if self._deserted and (lost or (has_blown_up(run, loss) and self._has_lasted(step))):
+            raise blown_up(run, step, loss)
+
+    def _has_lasted(self, step: int) -> bool:
+        """After a restart or an absence I have not seen the blow-up begin, so I replay its steps."""
+        run, first = self._engine.run, step - TELLING_STEPS
+        if self._watch.bad_steps(step) >= TELLING_STEPS:
+            return True
+        if first > run.start:
+            with suppress(MemoryError):
+                bad = takewhile(lambda found: has_blown_up(run, found[1]), self._engine.losses_from(first))
+                return any(measured == step - 1 for measured, _ in bad)
+        return False
 
     def _measured(self, result: Measurement | None) -> None:
         if result:
