@@ -61,6 +61,12 @@ Every true certificate has twice the faulty and one, but newcomers are among the
 That is now the rule: about 26% of a large roll, and four of seven. `test_one_key_more_than_the_faulty_forges_nothing` shows it.
 It has costs. Peers keep a hop after less turnover, so their eight hops reach less far back, and the slack for a state between two bases fell from a quarter to a tenth. A peer of 0.3.0 may offer a base with too few signers. Whoever finds no proof needs a renewed invitation.
 
+### Tried again in format 7
+
+Asking for 2t + 1 signers would raise the price of a forgery from 26% to 35% of a roll. We simulated rolls of 7 to 14 in which one member slept, while 4 to 10 joined and 2 to 5 left for good. With today's number all seven schedules ended well. With 2t + 1, both schedules of seven members left a running peer behind the others' pruning for the 300 s that we waited. The five larger rolls were not affected.
+
+A swarm at its floor of seats has certificates of exactly 2t + 1, so there one signer whom the sleeper does not know can spoil a proof. That is an ordinary event. A forgery needs the 15% and the keys of another 11% of the same roll, and the higher number would only move that to 20%. So the number stays.
+
 ## What remains
 
 - A forgery takes about 26% of a roll's keys, or a third of those whom a small roll's handover seated, where a chain of blocks takes two-thirds of its voters. That is the price of skipping. An archive replays while anybody has the blocks.
