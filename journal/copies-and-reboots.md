@@ -18,14 +18,14 @@ Three of four voters must go on after a power cut, although the fourth stays dow
 
 A copy is still a witness for others, but goes only by voters that have resumed, or by its owner's word. So a few copies come back unaided, and a quorum of them does not. Only an owner can make an honest folder a copy, so liars cannot cause this wait. They can cause the other, which is bounded.
 
-A copy of a retired folder is a move, and does not count.
+A copy of a retired folder did not count at first, and [that was a mistake](bugs/old-disks-as-witnesses.md).
 
 ## Costs
 
 - After a general reboot with a member absent or an invitation unused, the first block comes up to 33 s later.
 - An only voter that has invited people waits 3 s at each start, and up to 33 s with `--moved`.
-- If most voters move without `retire`, or have file systems whose inodes change at a reboot, their owners need `--moved`.
+- If most voters move at once, or have file systems whose inodes change at a reboot, their owners need `--moved`.
 
 ## What it misses
 
-A disk image keeps the inode. So does a backup that is copied into the existing files. A file system may hand out the same number again, which [its generation shows](bugs/restored-files-reuse-inodes.md), unless the file system reports none.
+A disk image keeps the inode. A file system may hand out the same number again, which [its generation shows](bugs/restored-files-reuse-inodes.md), unless the file system reports none.

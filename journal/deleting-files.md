@@ -44,6 +44,6 @@ The others write a file whole from memory, move a folder's files without losing 
 
 ## What remains
 
-- A task that reads whole files by their paths, on a peer without room for all of them, [displaces one shard for each that it must open](bugs/a-needed-file-displaces-a-shard.md).
+- The files of earlier data on which each start tests the machine [may pass the limit](bugs/a-needed-file-displaces-a-shard.md).
 - A log waits to turn over while its older file or its summary cannot be read. If that lasts until it has twice its size, the unreadable losses leave the curve.
 - If not even the least history leaves room for the shards after an amendment, the folder stays over `--disk-gb` by the difference.

@@ -20,4 +20,4 @@ After a pass that gains nothing, the archive dials 16 more members, waits five s
 
 Steps may be gone for good, so the rest after a whole turn doubles from a minute to six hours. Meanwhile one request stands, and goes to each new link. At first each pass began that request anew, which undid its growing pauses: a test counted 36 requests in two minutes where 10 are allowed. It now outlasts the passes.
 
-An archive behind NAT cannot be dialled, and is found only if it happens to be linked.
+An archive behind NAT cannot be dialled, so [a member asks it through relays](bugs/archive-behind-nat.md).

@@ -6,7 +6,6 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
-- [`leave` does not check the earlier runs that a folder keeps](leave-ignores-earlier-runs.md)
 - [A large swarm crawls at night although an honest quorum is awake (ST1)](grid-loses-the-nights-quorum.md)
 - [Two members with addresses that cannot reach each other slow the run (NE3)](unlinked-pair-gets-no-relay.md)
 - [Batches come too late from a source behind NAT (PO2)](source-behind-nat-starves-crews.md)
@@ -25,7 +24,6 @@ A limit has an argument that no fix is possible.
 - [The reading of a loop missed late terms, and refused a logged loss](loop-reading-misses-late-terms.md)
 - [An exact run convicted an honest peer over a table outside the model (SC4)](table-outside-the-model.md)
 - [A slowdown of the whole swarm benched honest members](slow-swarm-benches-the-honest.md)
-- [Two ledgers of one run went on side by side without a word](rival-ledger-unnoticed.md)
 - [A newcomer got its seat before it knew any address but its inviter's (RC3)](seated-newcomer-knows-no-address.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
@@ -43,8 +41,7 @@ A limit has an argument that no fix is possible.
 - [Rot in a task's files can reach a signed gradient](rot-reaches-a-gradient.md)
 - [BLS signing is not strictly constant in time](signing-time-varies.md)
 - [A peer can take more memory than `init` says](memory-limit-taken-for-free-memory.md)
-- [A file that the task must open can displace a last copy](a-needed-file-displaces-a-shard.md)
-- [An archive does not find its gaps at an archive behind NAT](archive-behind-nat.md)
+- [A watching archive does not find its gaps at an archive behind NAT](archive-behind-nat.md)
 - [A bit that flips while a model is loaded can be signed](rot-in-the-moments-is-signed.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
@@ -56,7 +53,6 @@ A limit has an argument that no fix is possible.
 - [A slow majority sets the pace](slow-majority-sets-the-pace.md)
 - [A run waits once 65,536 batches are missing](missing-batches-stop-the-run.md)
 - [`verify` of an unmigrated folder checks no evidence for its bans](old-bans-are-not-verified.md)
-- [A member behind NAT cannot finish leaving if only others behind NAT hold its data](receipts-need-a-link.md)
 - [Format 7 misses time limits that format 6 met](slower-to-react.md)
 - [A run never begins if fewer than `min_peers` come (US3)](too-few-for-min-peers.md)
 - [A run of seven pauses with four members awake](seven-members-need-five.md)

@@ -2,6 +2,12 @@
 
 **Found by** listing [the places that delete](../deleting-files.md).
 
-**Open.** A task may read whole files by their paths. If the peer's shelf is full and no other member has shown any of its shards, the file that the task waits for displaces the newest of them, which may be the last copy. It displaces no more than its own size. The other ways out are to pass the owner's limit or to stop training, and neither was tried.
+**Cause.** A task may read whole files by their paths. If the shelf was full and no other member had shown any of its shards, the file that the task waited for displaced the newest of them, which may be the last copy.
 
-**Test.** `test_a_file_that_the_task_must_have_displaces_no_last_copy` in `tests/node/test_shelf.py` is a strict expected failure.
+**Fix.** Such a file is now *borrowed*: it lies in `/dev/shm`, and is never served, listed or given a receipt. So the limit holds, training goes on, and no shard goes. The few files of earlier data on which each start tests the machine pass the limit instead, since nobody else may have them later.
+
+An anonymous file in memory would need no cleaning up, but a library that resolves its path, as SQLite does, could not open it. Room that is set aside on the shelf would not help a shelf that is already full.
+
+**Cost.** Memory for the files that one gradient opens, and 16 MB more. A peer that is killed leaves those there until it borrows again or the machine reboots.
+
+**Test.** `test_a_file_that_the_task_must_have_displaces_no_last_copy` and the three tests after it in `tests/node/test_shelf.py`.

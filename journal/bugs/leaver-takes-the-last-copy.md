@@ -13,6 +13,18 @@
 
 **Fix.** A leaver [collects receipts](../evidence-before-a-stop.md) for the present and the pending data, asks members with room to take the rest, and stays while that gains. It names what is left, and exits with an error. An archive fetches new data as soon as its amendment has passed. `status` hashes the shards, for at most two seconds. That entry has the costs.
 
-**Limit.** One member's receipt settles a shard, and that member may be a liar. No evidence can show that a member will keep a file, and most runs lack the room for more copies than there are liars. `test_no_shard_is_lost_although_the_only_member_with_room_is_a_liar` is expected to fail.
+**One member's word.** At first one receipt settled a shard, although its giver may be a liar. We had called that a limit, since most runs lack the room for more copies than there are liars. But a leave need not succeed. It now takes one of three things, and asks members for further copies until it has that:
 
-**Test.** `test_no_history_of_leaves_loses_a_shard_with_a_folder_that_may_be_deleted` and the tests after it in `tests/faults/test_debts.py`, and `tests/cli/test_debts.py`.
+| Receipts from | Why that is enough |
+|---|---|
+| More members than may be hostile, up to seven | It is the rule for the last step |
+| All three of the shard's keepers | No liar can choose its shards, and the run relies on those three at any other time. Seven copies would seldom fit |
+| A source | The data is its own |
+
+A stop still goes by one receipt, since its folder is kept. The cost is that the last source of a run with seven or more members needs room for two copies among the others, or for three from fourteen members on.
+
+**The first model.** An archive's receipts covered its steps, but not the model from which they are replayed. That now counts as the step at which the run began. An archive that came late fetches it when a leaver asks.
+
+**Limit.** Seven liars among a leaver's links, or three that are all the keepers of one shard, can still make it be lost. No evidence can show that a member will keep a file, so only more copies than there are liars would rule that out, and a large run has no room for them.
+
+**Test.** `test_no_history_of_leaves_loses_a_shard_with_a_folder_that_may_be_deleted` and the tests after it in `tests/faults/test_debts.py`, and `tests/cli/test_debts.py`. The two tests whose names begin with `test_no_shard_is_lost_although` have the liars.

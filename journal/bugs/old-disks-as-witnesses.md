@@ -17,7 +17,10 @@ The tests are `test_copies_do_not_resume_on_each_others_word` and the one before
 Each of its machines has the same disk, an empty memory and the same clock in both histories, and hears only the rest of that quorum. So any rule does the same in both, and is wrong in one.
 A rule that waits for every voter after a reboot would prevent B. But it would also stop A, and one absent or hostile voter could then halt the run until the owners of a quorum had each given `--moved`. If all voters are restored, even that rule fails. Only a counter that no restore can set back would tell the histories apart, and volunteers' machines offer none.
 
-The archives that were made for a move, after `retire`, count as such images. They must start unaided the first time, and nothing in them changes when they do. An independent test restored a pair from them later, and 20 saved steps got a second hash. `test_the_archive_of_a_move_is_a_copy_when_it_is_restored_again` in tests/node/test_marks.py is expected to fail.
+**Two more kinds of copy.** We had counted these as images, but each was a choice.
+
+- A retired folder's copy started unaided. An independent test restored a pair from the archives of their move, and 20 saved steps got a second hash. Nothing in an archive changes when it is first unpacked, so a move now counts as any other copy. If most voters move at once, an owner must give `--moved` (`test_the_archive_of_a_move_is_a_copy_when_it_is_restored_again` in tests/node/test_marks.py).
+- A backup that was written into the existing files kept the mark's inode. The note of that inode now also names its own, and a voter replaces it every ten seconds. An older note then names a file that is gone (`test_a_backup_that_is_written_into_the_existing_files_is_a_copy`). This misses a backup from the last ten seconds before the peer stopped, and costs one more sync in that time. Times of change would have no such gap, but `chown` and a switch of runs would then make copies of sound folders.
 
 It takes at least two machines, because a single voter never vouches for itself after a reboot. When a voter with later steps returns, [the fork is reported](rival-ledger-unnoticed.md).
 

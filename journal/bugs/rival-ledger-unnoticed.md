@@ -23,11 +23,12 @@ A block that a member shows now also counts as its word. A peer reports a rival 
 To judge a block at a pruned height, the peer keeps two bytes of the digest of every block that it prunes (`node/compute/fingerprints.py`). That is 2 MB for a million blocks. A true block always matches, and a rival's is missed once in 65,000 times.
 
 We first planned to keep the whole digest of each checkpoint's block. But two ledgers have their checkpoints at different heights, and a short second ledger may have none after the fork. The failing test's copy had taken four steps.
-A peer has no fingerprints of blocks that it skipped with a snapshot, or that an earlier release pruned. It cannot judge a rival that ends among those.
+A peer has no fingerprints of blocks that it skipped with a snapshot, or that an earlier release pruned.
 
-**Open.** We tried giving such a peer the fingerprints of its snapshot's source, by copying them between simulated stores. With true ones it reported the rival. With false ones it accused two honest members of a second ledger, for showing it a true block, so we did not keep that.
-No block vouches for fingerprints. They would need a digest in the signed state, which is a new rule, or the word of more members than can be hostile, which takes a new message. Any linked member that did not skip those blocks still reports the rival.
+**Skipped blocks.** We tried giving such a peer the fingerprints of its snapshot's source. With false ones it accused two honest members of a second ledger, for showing it a true block, so we did not keep that. A digest of them in the signed state would be a new rule, and would not help a run at revision 1.
+
+The peer now asks about the one block that it cannot judge (`sync/skipped`). It takes the block for a rival once more members than can be hostile dispute it, each with a later vote on its own ledger. We had thought that this takes a new message, but the question fits into a request for a blob, as a leaver's does. A member can cause one question a minute, and a peer asks one a second at most. If too few of its links know that height, the peer still reports nothing, but then those that do know report it themselves.
 
 **Tests.** tests/faults/test_rival_ledgers.py and tests/monitoring/test_silent_trouble.py. For pruned blocks, `test_a_member_is_told_of_a_rival_ledger_that_parted_at_a_pruned_block` and the test after it in tests/faults/test_snapshots.py.
 
-`test_a_member_is_told_of_a_rival_among_the_blocks_that_its_snapshot_skipped` in that file is expected to fail.
+For skipped blocks, `test_a_member_is_told_of_a_rival_among_the_blocks_that_its_snapshot_skipped` and the test after it.

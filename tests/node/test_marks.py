@@ -375,3 +375,17 @@ def test_the_archive_of_a_move_is_a_copy_when_it_is_restored_again(home, tmp_pat
     vote(Home(shutil.copytree(home.path, tmp_path / "moved")), 2)
     shutil.rmtree(tmp_path / "memory")
     assert marks_of(Home(shutil.copytree(home.path, tmp_path / "restored"))).is_copy
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_backup_that_is_written_into_the_existing_files_is_a_copy(home, tmp_path, monkeypatch, restarts):
+    monkeypatch.setattr(marks, "NOTE_SECONDS", 3600 if restarts else 0, raising=False)
+    (mine := marks_of(home)).resumed(0)
+    mine.voted(WalRecord(1))
+    backup = shutil.copytree(home.path, tmp_path / "backup")
+    if restarts:
+        mine.resumed(0)
+    mine.voted(WalRecord(2))
+    assert not mine.is_copy
+    shutil.copytree(backup, home.path, dirs_exist_ok=True)
+    assert mine.is_copy

@@ -44,7 +44,9 @@ RETIRED = f"{DATABASE}.retired"
 """It names the original, so that a copy can tell that it is one. Whoever retires a folder may not see its
 peer's outer mark, as with sudo."""
 INODE = f"{DATABASE}.inode"
-"""That of the inner mark. A backup keeps this note, and gives the mark another inode."""
+"""That of the inner mark, and its own. A backup keeps this note, and gives the mark another inode."""
+NOTE_SECONDS = 10.0
+"""A voter replaces the note so often, so that an older one shows even if it is written into the same file."""
 _GET_GENERATION = 0x80087601
 """Linux's FS_IOC_GETVERSION."""
 _POSITION = struct.Struct("<4q")
@@ -125,6 +127,7 @@ class Marks:
         places = [place] if place else [machines_place(), *spare_places()]
         self.outers = [folder / self._name[:16].hex() for folder in places]
         self._vote, self._unproven_through = Vote(), ANY_HEIGHT
+        self._noted_at = time.monotonic()
 
     def begin(self, folder: Path) -> None:
         """Bind the new, empty ledger in `folder` to this key and run."""
@@ -206,7 +209,11 @@ class Marks:
         self._unproven_through = unproven_through
         with suppress(DiskError):  # The first vote tries again, and does not leave until that succeeds.
             self._prove()
-        with suppress(DiskError, OSError):
+        self._renew_note()
+
+    def _renew_note(self) -> None:
+        self._noted_at = time.monotonic()
+        with suppress(OSError):
             _note_inode(self._home.path)
 
     def voted(self, record: WalRecord) -> None:
@@ -214,6 +221,8 @@ class Marks:
         self._vote = Vote.of(record)
         self._write_inner(self._home.path, self._vote)
         self._prove()
+        if time.monotonic() >= self._noted_at + NOTE_SECONDS and not self.is_copy:
+            self._renew_note()
 
     def _prove(self) -> None:
         self._write_outer()
@@ -253,7 +262,8 @@ class Marks:
         """
         folder = self._home.path
         with suppress(OSError):
-            return (folder / INODE).read_bytes() != _inode(folder / INNER)
+            mark = _inode(folder / INNER)  # An earlier release noted only this.
+            return (folder / INODE).read_bytes() not in (mark, mark + _inode(folder / INODE))
         return False
 
     @property
@@ -329,8 +339,15 @@ def _inode(path: Path) -> bytes:
         os.close(descriptor)
 
 
+@disk_errors()
 def _note_inode(folder: Path) -> None:
-    write_durably(folder / INODE, _inode(folder / INNER))
+    (draft := folder / f".{INODE}.partial").unlink(missing_ok=True)
+    with draft.open("xb") as file:
+        file.write(_inode(folder / INNER) + _inode(draft))
+        file.flush()
+        sync(file.fileno())
+    draft.replace(folder / INODE)
+    sync_directory(folder)
 
 
 def _name(run_id: bytes, key: bytes) -> bytes:
