@@ -57,6 +57,7 @@ def test_it_starts_afresh_then_only_votes_and_is_banned_only_once_its_owner_has_
         errs("convicted", convictions)
         victim.until(lambda lives=convictions + 1: len(victim.events("resumed")) == lives)
     victim.until(lambda: "swarmgrad resume --mended" in victim.output)
+    assert victim.output.count("Starting afresh") == 2
     computed = len(victim.events("computed"))
     victim.advances(50)
     assert len(victim.events("computed")) == computed

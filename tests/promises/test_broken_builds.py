@@ -119,7 +119,7 @@ MUTANTS = {
         frozenset({"shift"}),
     ),
     "two_allies_suffice": Mutant(
-        [Edit("protocol/rules/ring.py", "if len(places) > self.hostile:", "if len(places) > 1:")],
+        [Edit("protocol/rules/ring.py", "if len(placed) > self.hostile:", "if len(placed) > 1:")],
         trials.allied_pair,
         {"verify"},
     ),
@@ -221,6 +221,13 @@ def test_the_checker_catches(name, turn, tmp_path):
         verdicts
     ) >= mutant.keeps
     assert not mutant.by_own_rules or broken_by_own_rules(tmp_path) >= mutant.by_own_rules
+
+
+def test_every_edit_still_finds_its_place():
+    """It takes no time, unlike the builds."""
+    edits = [*FORCED_JUMP, FAILING_PROPOSALS, *(edit for mutant in MUTANTS.values() for edit in mutant.edits)]
+    package = Path(swarmgrad.__file__).parent
+    assert not [edit for edit in edits if edit.old not in (package / edit.file).read_text()]
 
 
 def test_no_gradient_is_computed_on_a_failed_proposal(tmp_path):

@@ -16,6 +16,7 @@ from swarmgrad.node.events import Event
 from swarmgrad.node.overview.own_work import OwnWork
 from swarmgrad.node.overview.report import IF_ENDED
 from swarmgrad.node.settings import Settings
+from swarmgrad.node.steward import FRESH_START
 from swarmgrad.node.usage import expected_steps
 from swarmgrad.protocol.core import NOBODY, Core
 from swarmgrad.protocol.rules import amending, course, roll, seats, stalls
@@ -154,6 +155,8 @@ class Narrator:
         if name == "lingering":
             until = "you press Ctrl-C" if event["stay"] else "this peer's neighbours have it too"
             return f"The run has ended. Serving the model until {until}."
+        if name == "leaving" and event.get("reason") == FRESH_START:
+            return "Starting afresh, in case this process has kept something damaged."
         if name == "leaving" and ctx.membership.for_good:
             return "Waiting for a block that records the leave, which can take a step. Ctrl-C gives up."
         if name == "departed" and run.is_source(ctx.options.identity.key) and run.task.disk_bytes:
@@ -184,6 +187,8 @@ class Narrator:
 
     def _tell_idleness(self, ctx: Core) -> None:
         """A reason that lasts for only a step or two, as after a start, is not worth telling."""
+        if ctx.membership.leaving:
+            return
         reason = "" if ctx.me == NOBODY else self._work.idleness(ctx.view, ctx.me, self._settings)
         gist = re.sub(r"[\d.,]+ \w+", "", reason)
         if gist != self._idle[0]:

@@ -23,7 +23,7 @@ from swarmgrad.protocol.rules import standing
 
 POLL_SECONDS, BREAK_POLL_SECONDS = 0.05, 1.0
 REPORT_SECONDS = 5.0
-FRESH_START = "it has got a wrong result, so it starts afresh, in case it has kept something damaged"
+FRESH_START = "it has got a wrong result, and starts afresh"
 
 
 class Unfinished(UserError):
