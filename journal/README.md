@@ -46,6 +46,7 @@ The ledger follows Tendermint's rules and makes blocks whether or not training g
 |---|---|---|
 | [Ticking agreement](ticking-agreement.md) | How does a peer of format 7 agree on blocks, when no vote waits for a gradient? | yes |
 | [Quick blocks](quick-blocks.md) | What do blocks cost a step, at any size and under attack? | yes |
+| [Hostile leaders and relays](hostile-leaders.md) | What may a hostile leader or relay cost a block, by day and at night? | yes |
 | [Round changes](round-changes.md) | When should a voter give up on a leader? | in part |
 | [Vote sums](vote-sums.md) | How can one leader hear 1,000 voters? | in part |
 | [The roll](roll.md) | Why is the hostile 15% counted among all members, and not among the voters? | in part |

@@ -6,13 +6,11 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
-- [A large swarm crawls at night although an honest quorum is awake (ST1)](grid-loses-the-nights-quorum.md)
 - [Two members with addresses that cannot reach each other slow the run (NE3)](unlinked-pair-gets-no-relay.md)
 - [Batches come too late from a source behind NAT (PO2)](source-behind-nat-starves-crews.md)
 - [Attackers can force a new ring in every try without a miss (LD5)](calls-without-a-miss.md)
 - [Two breaks with notice put an honest volunteer on the bench (ST2)](breaks-bench-a-volunteer.md)
 - [One passing error can stop a peer's model for good (RV6)](one-error-stops-the-model.md)
-- [A large swarm's pause blames members who are there, and disks that are not full (ST3)](pause-blames-the-present.md)
 - [Several liars can have a relay pass on megabytes a second](many-liars-fill-an-untimed-uplink.md)
 - [A successor that cuts the same files anew takes all epochs again](recut-data-repeats-epochs.md)
 - [Members at one step can get different ids from `migrate`](migrations-differ-by-cached-state.md)

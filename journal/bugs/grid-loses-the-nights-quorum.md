@@ -4,4 +4,6 @@
 
 **Cause.** A grid picks so many first relays that 5% of the routes may have only hostile ones, and each such route loses a whole group's votes. At night the quorum can spare about as much, so many honest leaders cannot gather one. The star takes over only after 120 s without a block, and one lucky block starts that wait again.
 
-**Open.** The number of relays should follow from the votes that the honest can spare, and a failed round should widen the routes. The strict expected failure is `test_at_night_nearly_every_honest_leader_on_a_grid_reaches_a_quorum` in tests/protocol/test_route_gaps.py. It counts routes and runs no swarm: 57 of 365 honest leaders fall short.
+**Fix.** The odds of a route follow from the votes that the quorum can spare, sleepers that only fill seats are no relays of a grid, and a late vote takes every shared relay. Voters that are in no certificate lead last. [Hostile leaders and relays](../hostile-leaders.md) has the figures.
+
+**Tests.** `test_at_night_nearly_every_honest_leader_on_a_grid_reaches_a_quorum` in tests/protocol/test_route_gaps.py, and `test_steps_go_on_although_the_first_relays_of_every_group_drop_everything` in tests/faults/test_collectors.py.

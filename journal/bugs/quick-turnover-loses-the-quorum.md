@@ -46,4 +46,4 @@ On real peers and busy cores that row (U2) still lost the quorum in two runs of 
 `init` counts how many are awake, but not how quickly they change.
 
 **Tests.** In `tests/faults/test_nights.py`: `test_steps_go_on_while_members_go_beside_attackers_who_withhold_their_votes`
-and `test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute`, which failed with one death in 10 s and is expected to fail with one in 3 s.
+and `test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute`, which failed with one death in 10 s and is expected to fail with one a second.

@@ -130,6 +130,14 @@ def test_steps_go_on_although_seven_in_ten_collectors_are_hostile(attack):
     assert forgers <= HOSTILE and bool(forgers) == (attack in (Inflater, Spoiler))
 
 
+def test_steps_go_on_although_the_first_relays_of_every_group_drop_everything(monkeypatch):
+    monkeypatch.setattr(routes, "_ranked", lambda _, __, relays: sorted(relays, reverse=True))
+    swarm = Swarm(Dropper, relays=range(4))
+    swarm.advance(3, 60)
+    first = swarm.hosts[0].peer.network.router.relays(20)
+    assert HOSTILE.issuperset(first) and not swarm.stars()
+
+
 def test_a_sum_names_only_voters_of_one_group():
     view = Swarm().checker.view
     assert summed_voters(view, bitmap.pack([1, 1 + GROUPS])) == {1, 1 + GROUPS}

@@ -122,7 +122,7 @@ def test_eleven_of_twenty_take_steps_while_they_relieve_each_other(seconds, step
 UNNOTICED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dead link shows only after 10 s")
 
 
-@pytest.mark.parametrize("seconds", [20, 15, 10, 7, pytest.param(3, marks=UNNOTICED)])
+@pytest.mark.parametrize("seconds", [20, 15, 10, 7, pytest.param(1, marks=UNNOTICED)])
 def test_blocks_go_on_while_a_third_of_the_voters_is_silently_relieved_in_a_minute(seconds, monkeypatch):
     monkeypatch.setattr("swarmgrad.protocol.peer.HEARTBEAT_SECONDS", 4)
     swarm = WatchedSwarm(17, gradient=3600, rules={"hostile_percent": 8}, options={"floats": 64})

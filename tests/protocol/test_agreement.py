@@ -138,6 +138,21 @@ def test_votes(bench, script, votes):
     assert bench.play(script) == votes
 
 
+@pytest.mark.parametrize(
+    ("script", "is_spoiled"),
+    [
+        ("timeout 0, propose b 1", False),
+        ("timeout 0, propose b 1, prepared a 0", True),
+        ("prepared a 0, timeout 0, propose b 1", True),
+        ("prepared a 0, timeout 0, propose a 1 0", False),
+        ("propose a 0, prepared c 0", False),
+    ],
+)
+def test_nobody_waits_for_a_block_that_an_older_lock_forbids(bench, script, is_spoiled):
+    bench.play(script)
+    assert bench.agreement.is_spoiled == is_spoiled
+
+
 @pytest.mark.parametrize("script", ["propose a 0", "prepared a 0", "timeout 0, leave"])
 def test_no_vote_leaves_before_its_record_is_on_disk(bench, script):
     assert not bench.play(script, flush=False)

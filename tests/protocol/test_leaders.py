@@ -5,14 +5,16 @@ from collections import Counter
 import pytest
 
 from swarmgrad.lab.attacks import BUILT_IN, Attack
-from swarmgrad.lab.attacks.base import signed_in
+from swarmgrad.lab.attacks.base import signed_in, statement_in
 from swarmgrad.lab.simulator.fakes import FakeVerifier
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.consensus.leader import Leader
 from swarmgrad.protocol.consensus.pacemaker import patience
+from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules import closing, leaders, ledger
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
-from swarmgrad.protocol.types.commits import Proposal
+from swarmgrad.protocol.types.blocks import decode_block
+from swarmgrad.protocol.types.commits import Proposal, Vote
 from swarmgrad.protocol.types.entries import Profile, Tally
 from swarmgrad.protocol.types.messages import Submission, Submit
 
@@ -29,6 +31,72 @@ def test_a_leader_that_wastes_its_turn_gets_no_second_one(monkeypatch):
     swarm = WatchedSwarm(14, hostile=[12, 13], attack="mute")
     swarm.advance(30)
     assert sum(block.round for block in swarm.checker.blocks) == 2
+
+
+class Sitter(Attack):
+    """Proposes in time, and then keeps the certificates to itself."""
+
+    def hears(self, received):
+        return not isinstance(statement_in(received.message), Vote)
+
+
+def test_a_leader_that_sits_on_the_votes_costs_no_round(monkeypatch):
+    monkeypatch.setitem(BUILT_IN, "sitter", Sitter)
+    swarm = WatchedSwarm(14, hostile=[13], attack="sitter", delay=0.05)
+    proposals = swarm.sent(Proposal)
+    swarm.advance(20)
+    assert any(host.number == 13 for host, _, _ in proposals)
+    assert not any(note["round"] for note in swarm.noted("committed"))
+
+
+def test_the_slowest_leader_that_keeps_its_round_costs_under_three_blocks():
+    swarm = WatchedSwarm(7, hostile=[6], attack="dally", delay=0.2)
+    calm = WatchedSwarm(7, delay=0.2)
+    for each in swarm, calm:
+        each.advance(5)
+    before, proposals = swarm.view.height, swarm.sent(Proposal)
+    lost = swarm.advance(21, seconds=600) - calm.advance(21, seconds=600)
+    turns = {proposal.height for host, _, proposal in proposals if host.number == 6}
+    assert len(turns) >= (swarm.view.height - before) // 7 - 1
+    assert lost < len(turns) * 2.5
+
+
+def test_a_step_waits_for_a_silent_leader_about_as_long_as_for_a_block():
+    swarm = WatchedSwarm(10, delay=0.2)
+    swarm.advance(8)
+    swarm.expect(lambda: swarm.view.plan)
+    view, ctx = swarm.view, swarm.hosts[swarm.view.leader(1)].peer.ctx
+    swarm.wait(0.3)
+    swarm.pause(swarm.hosts[view.leader(0)])
+    assert swarm.expect(lambda: swarm.step > view.step) < patience(ctx.pace, 0) + 1
+    assert swarm.checker.blocks[-1].round == 1
+
+
+def test_a_plan_follows_a_tick_that_was_in_its_way_without_another_trip():
+    swarm, waits = WatchedSwarm(7, delay=0.2, gradient=2, floats=1000), []
+
+    def observe(host, effect):
+        said = statement_in(effect.message) if isinstance(effect, Send) else None
+        if isinstance(said, Proposal) and Tally in map(type, decode_block(said.block).entries):
+            waits.append(swarm.now - host.peer.ctx.committed_at)
+
+    swarm.observers.append(observe)
+    for turn in range(150):
+        for host in swarm.hosts:
+            host.profile.gradient_seconds = 2 + turn % 5 / 20
+        swarm.advance(1)
+        if min(waits) < 0.05:
+            break
+    assert min(waits) < 0.05
+
+
+@pytest.mark.parametrize(("revision", "wasted"), [(1, True), (2, False)])
+def test_voters_that_abstain_do_not_get_to_waste_a_turn(revision, wasted):
+    swarm = WatchedSwarm(27, hostile=range(23, 27), attack="abstain", revision=revision, floats=1000)
+    swarm.expect(lambda: swarm.view.height > 2 + leaders.SILENT_BLOCKS)
+    seen = len(swarm.checker.blocks)
+    swarm.expect(lambda: swarm.view.height > 30)
+    assert any(block.round for block in swarm.checker.blocks[seen:]) == wasted
 
 
 def test_members_that_miss_their_jobs_do_not_get_to_waste_a_turn():

@@ -39,7 +39,6 @@ def test_batches_from_a_source_behind_nat_come_in_time(tmp_path, monkeypatch):
     assert batches_in_ten_seconds({1}) > 0.7 * batches_in_ten_seconds({0, 1})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first relays lose too many votes")
 def test_at_night_nearly_every_honest_leader_on_a_grid_reaches_a_quorum():
     """Of 1,000 members, 150 attackers and 365 others are awake. The attackers neither vote nor relay."""
     lot = random.Random(0)
@@ -57,7 +56,6 @@ def test_at_night_nearly_every_honest_leader_on_a_grid_reaches_a_quorum():
     assert sum(votes_for(leader) < needed for leader in honest) <= 0.05 * len(honest)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="on a grid a peer sees only some votes")
 def test_a_pause_on_a_grid_names_no_member_of_the_same_side_as_missing():
     swarm = WatchedSwarm(24, hidden=range(0, 24, 3), rules={"mesh_peers": 4}, floats=1000, delay=0.05)
     swarm.advance(1)

@@ -1,10 +1,11 @@
 """Looking for distant voters while the ledger stands still."""
 
 from swarmgrad.lab.simulator import Profile, Simulation
+from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.types.net_messages import Routed
 from swarmgrad.protocol.types.run import Rules
-from swarmgrad.protocol.types.sync_messages import Poll
+from swarmgrad.protocol.types.sync_messages import Poll, Status
 from swarmgrad.protocol.wire import read_sent
 
 PEERS = 64
@@ -43,3 +44,14 @@ def test_the_sample_grows_until_each_peer_knows_that_half_are_gone():
         simulation.crash(host)
     simulation.run_until(lambda: False, 30)
     assert paused_by_silence(simulation) == set(range(PEERS // 2))
+
+
+def test_only_a_late_status_shows_a_full_disk():
+    swarm = WatchedSwarm(4)
+    swarm.advance(2)
+    ctx, poll = swarm.hosts[0].peer.ctx, swarm.hosts[0].peer.follower.poll
+    unsaved = Status("tell", ctx.view.height, saved_height=ctx.view.last_height - 1)
+    poll.hear(1, unsaved)
+    ctx.now += 30
+    poll.hear(2, unsaved)
+    assert poll.full - {0} == {2}

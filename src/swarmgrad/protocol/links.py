@@ -142,7 +142,7 @@ class Links:
         """The voters whose disks are neither lost nor full, as far as I know."""
         ctx = self._ctx
         lost = poll.blank | {ctx.me} if ctx.life.standing is Standing.LOST else poll.blank
-        return ctx.view.voters - lost - (poll.unsaved if self.is_stalled else set())
+        return ctx.view.voters - lost - (poll.full if self.is_stalled else set())
 
     def _cause(self, complaint: str, poll: StatusPoll, missing: set[PeerId]) -> str:
         ctx, view = self._ctx, self._ctx.view
@@ -157,7 +157,7 @@ class Links:
             return complaint
         if (blank := poll.blank - missing) and len(view.voters - missing - blank) < view.quorum:
             return cause_in_lost_disks(view, blank, missing)
-        if unsaved := poll.unsaved & view.voters - {ctx.me}:
+        if unsaved := poll.full & view.voters - {ctx.me}:
             return (
                 f"the last block has not been saved by {name_peers(unsaved)}. "
                 "Its disk is most likely full, so ask its owner to make room"

@@ -57,6 +57,7 @@ SINGLE: dict[str, type[Attack]] = {
     "silent": network.Silent,
 }
 APART: dict[str, type[Attack]] = {
+    "dally": leaders.Dally,
     "stonewall": exchange.Stonewall,
     "stretch": exchange.Stretch,
     "straggle": crews.Straggle,

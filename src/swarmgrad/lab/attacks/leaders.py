@@ -8,7 +8,7 @@ from msgspec import Meta, structs
 
 from swarmgrad.lab.attacks.base import Attack, Unprovable, signed_in, statement_in
 from swarmgrad.lab.attacks.crews import Withholder
-from swarmgrad.protocol.consensus.pacemaker import patience
+from swarmgrad.protocol.consensus.pacemaker import patience, promptness
 from swarmgrad.protocol.effects import Received, Send
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
@@ -16,6 +16,7 @@ from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Certified, Phase, Proposal, Vote
 from swarmgrad.protocol.types.entries import Announcement, Entry, Tally, TimeUp
+from swarmgrad.protocol.types.net_messages import Routed
 from swarmgrad.protocol.types.sync_messages import Commits, Locked, Status
 
 
@@ -50,6 +51,22 @@ class Dawdle(Unprovable):
             return [send]
         self.send_later(self.share * patience(self.ctx.pace, 0), send)
         return []
+
+
+class Dally(Unprovable):
+    """Votes promptly, to keep its turns. As leader it proposes as late as it may, and adds up no votes."""
+
+    share: Annotated[float, Meta(gt=0, le=100)] = 0.6
+    """Of the time that voters allow for an urgent block."""
+
+    def sends(self, send: Send) -> Iterable[Send]:
+        if (phase := _leader_phase(self, send)) == 0:
+            self.send_later(self.share * promptness(self.ctx.pace, 0), send)
+        return [send] if phase is None else []
+
+    def hears(self, received: Received) -> bool:
+        message = received.message
+        return isinstance(message, Routed) or not isinstance(statement_in(message), Vote)
 
 
 class Tease(Unprovable):

@@ -197,7 +197,7 @@ class Wires:
         if b.number in a.links or b.number not in a.wanted:
             return
         answered, backoff = self._answers(a, b, a.wanted[b.number]), self._backoffs[a.number]
-        if a.profile.backs_off:
+        if answered or a.profile.backs_off:
             (backoff.answered if answered else backoff.failed)(b.identity.key, a.wanted[b.number])
         if answered:
             self._join(a, b, called=True)

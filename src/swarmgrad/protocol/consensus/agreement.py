@@ -111,8 +111,11 @@ class Agreement:
 
     @property
     def is_spoiled(self) -> bool:
-        """Whether my round's leader has proposed a block that is not valid."""
-        return self._heard_round == self.round and self.candidate is None
+        """Whether my round's leader has proposed a block that is not valid, or that an older lock forbids."""
+        candidate, lock = self.candidate, self.lock
+        if candidate and lock:
+            return lock.round < self.round and lock.subject != candidate.subject
+        return self._heard_round == self.round and candidate is None
 
     @property
     def lacks_block(self) -> bool:

@@ -14,6 +14,7 @@ from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.net.routes import group_of
 from swarmgrad.protocol.quorums import quorum
+from swarmgrad.protocol.rules import leaders
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.tally import Tally
 from swarmgrad.protocol.types import bitmap
@@ -23,7 +24,7 @@ from swarmgrad.protocol.types.records import Statement, require
 from swarmgrad.protocol.types.run import PeerId
 
 SOON_SECONDS, LATE_SECONDS = 0.1, 0.3
-"""How long I hold new signatures if the group has reached its share of a quorum, and if it has not."""
+"""How long I hold new signatures if two thirds of the group's regulars have signed, and if they have not."""
 REPEAT_SECONDS = 1.0
 SENDS_PER_BEAT, SENDS_PER_HEIGHT = 2, 64
 """Each sum that I send costs me a pairing. A voter that would cause more has its statements passed on."""
@@ -42,6 +43,8 @@ class _Sum:
     leader: PeerId
     tally: Tally
     group_size: int
+    regulars: int
+    """How many of the group have lately been in certificates. The others may be abstaining."""
     statement: Callable[[Certificate], Statement]
     due: float = inf
 
@@ -88,14 +91,17 @@ class Collector:
         if not (is_due or (self._per_beat.spend(voter) and self._per_height.spend(voter))):
             return False
         if key not in sums:
-            size = sum(group_of(other) == group for other in ctx.view.voters)
-            sums[key] = _Sum(height, leader, Tally(ctx, message, 0, lambda _: False), size, statement)
+            members = [other for other in ctx.view.voters if group_of(other) == group]
+            regulars = sum(not leaders.is_silent(ctx.view.state, other) for other in members)
+            tally = Tally(ctx, message, 0, lambda _: False)
+            sums[key] = _Sum(height, leader, tally, len(members), regulars, statement)
         growing = sums[key]
         if growing.tally.wants(voter):
             growing.tally.add(voter, signature)
-            count, share = len(growing.tally.voters), quorum(growing.group_size)
-            is_awaited = count in (share, growing.group_size)
-            self._send_after(0 if is_awaited else SOON_SECONDS if count > share else LATE_SECONDS, growing)
+            count = len(growing.tally.voters)
+            is_awaited = count in (quorum(growing.group_size), growing.regulars, growing.group_size)
+            is_ample = count >= quorum(growing.regulars)
+            self._send_after(0 if is_awaited else SOON_SECONDS if is_ample else LATE_SECONDS, growing)
         else:
             # A voter repeats itself if the leader may have missed its signature.
             self._send_after(REPEAT_SECONDS, growing)

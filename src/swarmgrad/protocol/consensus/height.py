@@ -4,11 +4,13 @@ from collections.abc import Callable, Sequence
 from functools import cache, cached_property
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from swarmgrad.protocol import petitions
 from swarmgrad.protocol.consensus import pacemaker
 from swarmgrad.protocol.consensus.carryover import Carryover
 from swarmgrad.protocol.consensus.leader import Leader
-from swarmgrad.protocol.consensus.pacemaker import Pacemaker
+from swarmgrad.protocol.consensus.pacemaker import HASTY_ROUNDS, Pacemaker
 from swarmgrad.protocol.consensus.voter import Voter
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import WalRecord
@@ -19,14 +21,13 @@ from swarmgrad.protocol.petitions import Petition
 from swarmgrad.protocol.rules import closing, course
 from swarmgrad.protocol.sync.recovery import Recovery
 from swarmgrad.protocol.types.commits import Certificate, Certified, Commit, Proposal, Vote
-from swarmgrad.protocol.types.entries import Entry, TimeUp
+from swarmgrad.protocol.types.entries import Entry, Tally, TimeUp
 from swarmgrad.protocol.types.messages import MAX_SUBMITTED, GivePetition, Submission, WantPetition
 from swarmgrad.protocol.types.records import Signed
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.sync_messages import Locked, Status
 
 OfHeight = Proposal | Vote | Submission | WantPetition | GivePetition
-HASTY_ROUNDS = 4
 REQUESTS_PER_BEAT = 16
 """The statements, other than votes and proposals, that I take from one member between two heartbeats."""
 SUMS_PER_REQUEST = 8
@@ -74,7 +75,8 @@ class Height:
         self.quota = Quota(REQUESTS_PER_BEAT * SUMS_PER_REQUEST)
         self._bls_sign = cache(ctx.options.identity.bls_sign)
         self._wants = Wants()
-        self._submitted: dict[PeerId, Submission] = {}
+        self._submitted: dict[tuple[int, PeerId], Submission] = {}
+        """By height and leader."""
         self._proposed_at: float | None = None
         self._has_waited_in_vain = False
         self._round_scope = self._scope.child()
@@ -100,10 +102,21 @@ class Height:
         return self._view.leader(self.agreement.round + 1)
 
     @property
+    def is_in_the_way(self) -> bool:
+        """Whether my round's block leaves the try where it was, as a tick does, and is of no closing."""
+        old, candidate = self._view.state.training.current, self.agreement.candidate
+        new = candidate.after.state.training.current if candidate else None
+        return bool(old and new and (old.number, old.phase) == (new.number, new.phase) and not new.closing)
+
+    @property
     def silent(self) -> frozenset[PeerId]:
-        """The voters that have sent me no vote. In a stall each voter has its turn to be sent them all."""
+        """The voters that have sent me no vote. In a stall each voter has its turn to be sent them all.
+
+        A grid's collectors may be cut off, though, so there only a poll shows who is missing.
+        """
         heard = self._voter.heard
-        return self._view.voters - heard - {self._ctx.me} if len(heard) > 1 else frozenset()
+        is_telling = len(heard) > 1 and self._router.routes.star
+        return self._view.voters - heard - {self._ctx.me} if is_telling else frozenset()
 
     @cached_property
     def _leading(self) -> Leader:
@@ -141,7 +154,11 @@ class Height:
             self._carryover.missed_turns.pop(self.leader, None)
         if ctx.me in self._view.voters and self._recovery.may_vote(agreement.round):
             agreement.vote()
-        self._pacemaker.review(is_due=self._is_due, is_hopeless=agreement.is_spoiled or self._is_hopeless)
+        self._pacemaker.review(
+            is_due=self._is_due,
+            is_urgent=self._is_urgent,
+            is_hopeless=agreement.is_spoiled or self._is_hopeless,
+        )
         return None
 
     def end(self) -> None:
@@ -168,12 +185,16 @@ class Height:
         return is_overdue or closing.is_under_way(self._view.state)
 
     @property
-    def _is_due(self) -> bool:
+    def _is_urgent(self) -> bool:
         """A round ends only by a quorum's votes. If they all had petitions, so had the leader."""
+        return bool(self._wants.petitions) or closing.is_under_way(self._view.state)
+
+    @property
+    def _is_due(self) -> bool:
         state, agreement = self._view.state, self.agreement
         is_tick_due = self._ctx.now >= self._stopwatch.due_at and not course.is_complete(state)
         is_under_way = agreement.candidate or agreement.lock or agreement.decided
-        return bool(is_tick_due or closing.is_under_way(state) or is_under_way or self._wants.petitions)
+        return bool(is_tick_due or is_under_way)
 
     @property
     def _is_hopeless(self) -> bool:
@@ -186,8 +207,10 @@ class Height:
         is_short = bool(absent) and len(view.voters - absent - self._ctx.down) < view.quorum
         return is_short or recovery.sits_out_with_many(round)
 
-    def _on_overdue(self) -> None:
+    def _on_overdue(self, collector: PeerId) -> None:
+        """Whoever adds up the votes to leave this round can then propose at once."""
         self.repeat()
+        self._send(collector, self._submission, widely=True)
         self._ask(self._ctx.some_links(1))
 
     def repeat(self) -> None:
@@ -196,28 +219,45 @@ class Height:
         self._voter.repeat_vote()
 
     def _submit(self) -> None:
-        """The leaders of a closing get my entries a block ahead, so that they need not wait for them."""
-        view, wants = self._view, self._wants
-        entries = tuple(wants.entries[:MAX_SUBMITTED])
-        if entries and self._is_closing and self._heir != self.leader:
-            self._send(self._heir, Submission(view.height, None, entries, ()))
-        if self.agreement.candidate:
-            return
-        messages = [petitions.message_of(view.domain, petition) for petition in wants.petitions]
-        messages += [view.domain.heard(view.state.clock)] if wants.presence else []
-        shares = tuple((message, self._bls_sign(message)) for message in messages)
-        if self.agreement.lock or entries or shares:
-            self._send(self.leader, Submission(view.height, self.agreement.lock, entries, shares))
+        """The next leader gets what the present block leaves undone, so that it need not wait for that."""
+        view, agreement = self._view, self.agreement
+        if self._is_closing and self._heir != self.leader:
+            self._send(self._heir, Submission(view.height, None, self._entries, ()))
+        if not (candidate := agreement.candidate):
+            is_late = agreement.round > 0 or self._pacemaker.has_run_out
+            self._send(self.leader, self._submission, widely=is_late)
+        elif self.is_in_the_way and (leader := candidate.after.leader(0)) != self._ctx.me:
+            tallies = (entry for entry in self._entries if isinstance(entry, Tally))
+            left_out = tuple(tally for tally in tallies if tally not in candidate.block.entries)
+            self._send(
+                leader, Submission(candidate.after.height, None, left_out, self._shares(presence=False))
+            )
 
-    def _send(self, leader: PeerId, submission: Submission) -> None:
-        if submission != self._submitted.get(leader):
-            self._submitted[leader] = submission
+    @property
+    def _entries(self) -> tuple[Entry, ...]:
+        return tuple(self._wants.entries[:MAX_SUBMITTED])
+
+    def _shares(self, *, presence: bool) -> tuple[tuple[bytes, bytes], ...]:
+        view = self._view
+        messages = [petitions.message_of(view.domain, petition) for petition in self._wants.petitions]
+        messages += [view.domain.heard(view.state.clock)] if presence else []
+        return tuple((message, self._bls_sign(message)) for message in messages)
+
+    @property
+    def _submission(self) -> Submission:
+        shares = self._shares(presence=self._wants.presence)
+        return Submission(self._view.height, self.agreement.lock, self._entries, shares)
+
+    def _send(self, leader: PeerId, submission: Submission, *, widely: bool = False) -> None:
+        is_empty = not (submission.lock or submission.entries or submission.shares)
+        if not is_empty and submission != self._submitted.get(key := (submission.height, leader)):
+            self._submitted[key] = submission
             if leader == self._ctx.me:
                 self._leading.on_submission(leader, submission)
                 for petition in self._wants.petitions:
                     self._leading.pool.add_petition(petition)
             else:
-                self._router.to_leader(leader, self._ctx.sign(submission))
+                self._router.to_leader(leader, self._ctx.sign(submission), widely=widely)
 
     def on_statement(self, sender: PeerId, signed: Signed, statement: OfHeight) -> None:
         if signed.signer not in self._view.seated:
@@ -240,7 +280,7 @@ class Height:
         """It checks no signature, so that the votes for my proposal do not wait behind what came too late."""
         if not isinstance(request, Submission):
             return True
-        if request.lock and request.lock != self.agreement.lock:
+        if request.lock and not (self.agreement.lock and request.lock.round <= self.agreement.lock.round):
             return True
         if (self.agreement.candidate and self.leader == self._ctx.me) or signed.digest in self._read:
             return False
@@ -259,8 +299,12 @@ class Height:
         view, self.dirty = self._view, True
         match request:
             case Submission():
-                if request.lock:
-                    self.agreement.on_certified(request.lock)
+                if lock := request.lock:
+                    # Its maker may have shown it only to a few, so as a leader I show it to all.
+                    is_mine_to_show = self._ctx.me in (self.leader, self._heir)
+                    self.agreement.on_certified(
+                        replace(lock, origin=self._ctx.me) if is_mine_to_show else lock
+                    )
                 self._leading.on_submission(member, request)
             case WantPetition():
                 for petition in self._wants.petitions:

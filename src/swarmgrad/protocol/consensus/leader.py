@@ -6,7 +6,7 @@ from math import inf
 from swarmgrad.protocol.consensus.agreement import Agreement
 from swarmgrad.protocol.consensus.carryover import Carryover
 from swarmgrad.protocol.consensus.collector import summed_voters
-from swarmgrad.protocol.consensus.pacemaker import JITTER_SECONDS, patience
+from swarmgrad.protocol.consensus.pacemaker import HASTY_ROUNDS, JITTER_SECONDS, patience
 from swarmgrad.protocol.consensus.pool import Pool
 from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.net.routing import Router
@@ -20,6 +20,8 @@ HANDOVER_SECONDS, HANDOVER_VOTERS = 0.5, 100
 or goes, and quick blocks would leave no leader the time to collect a quorum's word on the step."""
 ROUND_TRIP_SHARE = 1 / 4
 """This share of a round's patience is ample for one round trip."""
+SIGNERS_ASKED = 3
+"""For a petition that I lack. The voters would not wait while I tried one after another."""
 
 
 class Leader:
@@ -57,11 +59,10 @@ class Leader:
         """Call this only while I lead the present round."""
         ctx, round, lock = self._ctx, self._agreement.round, self._agreement.lock
         if self._round < round:
-            # In a later round the members' entries and locks have yet to reach me. While there is no crew,
-            # I wait for all who are ready, or the first few would be dealt a whole step.
-            waits = round > 0 or not self._view.crews
+            # While there is no crew, I wait for all who are ready, or the first few would get a whole step.
+            waits = not (self._view.crews and self._knows_the_locks)
             self._round, self._heard_at = round, self._after_round_trip()
-            if self._has_heard and not waits:
+            if self._has_heard and round == 0 and not waits:
                 # No trip is needed, but members that are only just late should still get no miss.
                 self._heard_at = ctx.now + ROUND_TRIP_SHARE * JITTER_SECONDS
                 self._scope.at(self._heard_at, self._on_change)
@@ -84,6 +85,12 @@ class Leader:
         if self.pool.is_urgent or ((is_due or self._is_time_for_seats()) and not self._awaits_signatures()):
             block = ledger.build(self._view, round, self._parent, seconds, self.pool.candidates())
             self._propose(Proposal(self._view.height, round, block, None))
+
+    @property
+    def _knows_the_locks(self) -> bool:
+        """They come with the votes to leave a round. But a voter may lock later, so in the end I wait."""
+        entry, round = self._agreement.entry, self._agreement.round
+        return round == 0 or (round <= HASTY_ROUNDS and entry is not None and entry.origin == self._ctx.me)
 
     def _awaits_signatures(self) -> bool:
         """The others have probably signed what I have. After each block they must send that again."""
@@ -114,8 +121,8 @@ class Leader:
         if ctx.now >= self._ask_at and (lacking := self.pool.lacking()):
             self._ask_at = self._after_round_trip()
             for message, signers in lacking.items():
-                signer = ctx.random.choice(sorted(signers))
-                self._router.to(signer, ctx.sign(WantPetition(self._view.height, message)))
+                for signer in ctx.random.sample(sorted(signers), min(SIGNERS_ASKED, len(signers))):
+                    self._router.to(signer, ctx.sign(WantPetition(self._view.height, message)))
 
     def _after_round_trip(self) -> float:
         """Returns a time at which `review` is called again."""

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from swarmgrad.protocol.consensus.agreement import Agreement, Candidate
 from swarmgrad.protocol.consensus.collector import summed_voters
+from swarmgrad.protocol.consensus.pacemaker import hedge_seconds
 from swarmgrad.protocol.consensus.stopwatch import Stopwatch
 from swarmgrad.protocol.core import Core, Scope
 from swarmgrad.protocol.core_jobs import SaveRecord, WalRecord
@@ -34,6 +35,8 @@ class Voter:
         self._stopwatch, self._on_change = stopwatch, on_change
         self._tallies: dict[tuple[int, Phase], Tally] = {}
         self._last_vote: Vote | None = None
+        self._hedged_round = -1
+        """The last round in which my votes have also gone to the next leader."""
         self._began = ctx.now
         self.marks: dict[str, float] = {}
         """For the log: the seconds from the start of my height to its proposal, and to each of my votes."""
@@ -65,23 +68,48 @@ class Voter:
     def send_vote(self, vote: Vote) -> None:
         self._mark(vote.phase.name.lower())
         self._last_vote = vote
-        self.repeat_vote(again=False)
+        self._send(vote)
+        self._scope.after(hedge_seconds(self._ctx.pace), lambda: self._hedge(vote))
 
-    def repeat_vote(self, *, again: bool = True) -> None:
+    def _send(self, vote: Vote) -> None:
+        view, signed = self._view, self._ctx.sign(vote)
+        turns = range(vote.round, vote.round + (2 if self._hedged_round == vote.round else 1))
+        for leader in dict.fromkeys(map(view.leader, turns)):
+            self._router.to_leader(leader, signed, widely=self._has_failed)
+
+    @property
+    def _has_failed(self) -> bool:
+        """Whether the leader or its first relays have let me down at this height."""
+        return self.agreement.round > 0 or self._hedged_round == 0
+
+    def _hedge(self, vote: Vote) -> None:
+        """The leader may sit on a quorum's votes, which anybody can add up. Or some have heard nothing."""
+        agreement, candidate = self.agreement, self.agreement.candidate
+        is_answered = agreement.decided or (vote.phase is Phase.PREVOTE and agreement.precommitted)
+        if self._hedged_round < vote.round == agreement.round and not is_answered:
+            self._hedged_round = vote.round
+            self._send(vote)
+            if vote.phase is Phase.PREVOTE and candidate:
+                self._router.spread(candidate.signed.signer, candidate.signed, vital=True, widely=True)
+            elif lock := agreement.lock:
+                self._router.spread(lock.origin, lock, vital=True, widely=True)
+
+    def repeat_vote(self) -> None:
         if (vote := self._last_vote) and vote.round == self.agreement.round:
-            self._router.to_leader(self._view.leader(vote.round), self._ctx.sign(vote), again=again)
+            self._router.to_leader(self._view.leader(vote.round), self._ctx.sign(vote), widely=True)
 
     def on_proposal(self, signed: Signed, rival: Signed | None) -> None:
         self._mark("proposal")
         self.progress += 1
-        self._router.spread(signed.signer, signed)
+        self._router.spread(signed.signer, signed, widely=self._has_failed)
         if candidate := self.agreement.candidate:
             self._scope.at(self._stopwatch.allowed_at(candidate.block.seconds), self._on_change)
         self._on_change()
 
     def on_certified(self, certified: Certified) -> None:
         self.progress += 1
-        self._router.spread(certified.origin, certified, vital=certified.phase is not Phase.PREVOTE)
+        is_vital = certified.phase is not Phase.PREVOTE
+        self._router.spread(certified.origin, certified, vital=is_vital, widely=self._has_failed)
         self._on_change()
 
     def on_vote(self, sender: PeerId, signed: Signed, vote: Vote) -> None:

@@ -12,11 +12,14 @@ from math import comb, inf, sqrt
 
 from swarmgrad.crypto import draws
 from swarmgrad.crypto.hashing import derive
+from swarmgrad.protocol.quorums import quorum
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.run import PeerId
 
-LOSS_ODDS = 0.05
-"""The chance that all of a message's first relays are hostile. A quorum can spare that many votes."""
+LOSS_ODDS, LEAST_LOSS_ODDS = 0.05, 0.001
+"""The bounds on the chance that all of a message's first relays are hostile."""
+AMPLE_SPARE = 0.2
+"""A quorum can spare about this share of the honest votes while all members are awake."""
 MIN_RELAYS, MAX_RELAYS = 2, 16
 TEAMS = 64
 """In a star, pairs of peers share so many draws of relays, so that an unlucky draw cuts off few."""
@@ -33,10 +36,17 @@ MOST_GROUPS = 24
 IsUp = Callable[[PeerId], bool]
 
 
-@cache
-def relays_needed(hostile: int, dialable: int) -> int:
+def loss_odds(voters: int, asleep: int, hostile: int) -> float:
+    """Votes are lost by whole groups, so the odds must fall faster than the votes that a quorum can spare."""
+    honest = max(voters - asleep - hostile, 1)
+    spare = max(honest - quorum(voters), 0) / honest
+    return max(LEAST_LOSS_ODDS, LOSS_ODDS * min(spare / AMPLE_SPARE, 1) ** 2)
+
+
+@lru_cache(maxsize=1 << 12)
+def relays_needed(hostile: int, dialable: int, odds: float = LOSS_ODDS) -> int:
     counts = range(MIN_RELAYS, MAX_RELAYS)
-    return next((k for k in counts if comb(hostile, k) < LOSS_ODDS * comb(dialable, k)), MAX_RELAYS)
+    return next((k for k in counts if comb(hostile, k) < odds * comb(dialable, k)), MAX_RELAYS)
 
 
 def group_of(peer: PeerId) -> int:
@@ -54,12 +64,14 @@ class Routes(ABC):
         voters: frozenset[PeerId],
         dialable: frozenset[PeerId],
         hostile: int,
+        odds: float,
         *,
         meshed: bool = False,
     ) -> None:
+        """`odds` is the chance that I accept for all of a message's first relays to be hostile."""
         self._seated, self._dialable, self._hostile, self._meshed = seated, dialable, hostile, meshed
-        self._relays = sorted(dialable & voters)
-        self.width = relays_needed(hostile, len(self._relays))
+        self._relays, self._odds = sorted(dialable & voters), odds
+        self.width = relays_needed(hostile, len(self._relays), odds)
         self._hidden = {peer: place for place, peer in enumerate(sorted(seated - dialable))}
         self._links: dict[PeerId, frozenset[PeerId]] = {}
 
@@ -89,8 +101,8 @@ class Routes(ABC):
         """Those of them that a message takes first."""
 
     @abstractmethod
-    def audience(self, relay: PeerId, origin: PeerId, is_up: IsUp) -> set[PeerId]:
-        """To whom a member sends a broadcast, which may be its own."""
+    def audience(self, relay: PeerId, origin: PeerId, is_up: IsUp, *, widely: bool = False) -> set[PeerId]:
+        """To whom a member sends a broadcast, which may be its own. It goes `widely` after a failure."""
 
     def foremost(self, origin: PeerId) -> list[PeerId]:
         """Those whom a broadcast should reach first, in order, since they pass it on."""
@@ -112,7 +124,7 @@ class Star(Routes):
     def relays(self, sender: PeerId, receiver: PeerId, is_up: IsUp) -> list[PeerId]:
         return self._team((sender + receiver) % TEAMS, self._width(is_up), is_up)
 
-    def audience(self, relay: PeerId, origin: PeerId, is_up: IsUp) -> set[PeerId]:
+    def audience(self, relay: PeerId, origin: PeerId, is_up: IsUp, *, widely: bool = False) -> set[PeerId]:
         if relay == origin:
             return set(self._seated)
         if origin in self._dialable or relay not in self._relays:
@@ -125,7 +137,7 @@ class Star(Routes):
 
     def _width(self, is_up: IsUp) -> int:
         """The fewer relays are running, the larger the hostile share of them may be."""
-        return relays_needed(self._hostile, sum(map(is_up, self._relays)))
+        return relays_needed(self._hostile, sum(map(is_up, self._relays)), self._odds)
 
     @cached_property
     def _orders(self) -> Callable[[int], list[PeerId]]:
@@ -150,10 +162,11 @@ class Grid(Routes):
         voters: frozenset[PeerId],
         dialable: frozenset[PeerId],
         hostile: int,
+        odds: float,
         served: float,
     ) -> None:
         """`served` is the mean number of groups for a relay."""
-        super().__init__(seated, voters, dialable, hostile)
+        super().__init__(seated, voters, dialable, hostile, odds)
         self._members = [set[PeerId]() for _ in range(GROUPS)]
         self._serving = [set[PeerId]() for _ in range(GROUPS)]
         self._groups: dict[PeerId, list[int]] = {}
@@ -185,9 +198,9 @@ class Grid(Routes):
     def relays(self, sender: PeerId, receiver: PeerId, is_up: IsUp) -> list[PeerId]:
         return list(islice(filter(is_up, self.between(sender, receiver)), self.width))
 
-    def audience(self, relay: PeerId, origin: PeerId, is_up: IsUp) -> set[PeerId]:
+    def audience(self, relay: PeerId, origin: PeerId, is_up: IsUp, *, widely: bool = False) -> set[PeerId]:
         def team(group: int) -> list[PeerId]:
-            return self._shared(group_of(origin), group)[: self.width]
+            return self._shared(group_of(origin), group)[: None if widely else self.width]
 
         served = (self._members[group] for group in self._groups.get(relay, ()) if relay in team(group))
         return set[PeerId]().union(*served, *map(team, range(GROUPS) if relay == origin else ()))
@@ -238,13 +251,19 @@ def routes_for(
     *,
     meshed: bool,
     star: bool = False,
+    asleep: frozenset[PeerId] = frozenset(),
 ) -> Routes:
-    served = groups_to_serve(len(dialable & voters) - hostile)
+    """The voters that are `asleep` only fill seats. A star passes over them by itself, but a grid cannot."""
+    odds, awake = loss_odds(len(voters), len(asleep), hostile), voters - asleep
+    served = groups_to_serve(len(dialable & awake) - hostile)
     if star or meshed or served > MOST_GROUPS:
-        return Star(seated, voters, dialable, hostile, meshed=meshed)
-    return Grid(seated, voters, dialable, hostile, served)
+        return Star(seated, voters, dialable, hostile, odds, meshed=meshed)
+    return Grid(seated, awake, dialable, hostile, odds, served)
 
 
 def routes_of(view: View, *, star: bool = False) -> Routes:
     star = star or len(view.seated) <= STAR_MESHES * view.rules.mesh_peers
-    return routes_for(view.seated, view.voters, view.dialable, view.hostile, meshed=view.meshed, star=star)
+    asleep = view.voters & view.membership.away
+    return routes_for(
+        view.seated, view.voters, view.dialable, view.hostile, meshed=view.meshed, star=star, asleep=asleep
+    )

@@ -109,13 +109,16 @@ class Router:
         if detour and peer != ctx.me and not (ctx.view.meshed and peer in ctx.links):
             self.scatter(peer, signed, self.routes.width)
 
-    def to_leader(self, leader: PeerId, signed: Signed, *, again: bool = False) -> None:
-        """For what every voter sends. In a grid it goes to collectors, even if the leader is my neighbour."""
+    def to_leader(self, leader: PeerId, signed: Signed, *, widely: bool = False) -> None:
+        """For what every voter sends. In a grid it goes to collectors, even if the leader is my neighbour.
+
+        After a failure it goes `widely`, to all that we share, since the first few may be at fault.
+        """
         ctx = self._ctx
         if self.routes.star or leader == ctx.me:
             self.to(leader, signed)
         else:
-            ctx.send(self.all_relays(leader) if again else self.relays(leader), Routed(leader, signed))
+            ctx.send(self.all_relays(leader) if widely else self.relays(leader), Routed(leader, signed))
 
     def scatter(self, peer: PeerId, signed: Signed, copies: int) -> None:
         others = [other for other in self._ctx.some_links(copies) if other != peer]
@@ -181,14 +184,14 @@ class Router:
             return True
         return False
 
-    def spread(self, origin: PeerId, message: Record, *, vital: bool = False) -> None:
+    def spread(self, origin: PeerId, message: Record, *, vital: bool = False, widely: bool = False) -> None:
         """Do my part in a broadcast that I have checked, wherever I got it from.
 
         All of a member's usual relays may be hostile, so others also pass on what is `vital`.
         """
         ctx = self._ctx
         if ctx.seated and origin in ctx.view.seated:
-            peers = self.routes.audience(ctx.me, origin, ctx.links.__contains__)
+            peers = self.routes.audience(ctx.me, origin, ctx.links.__contains__, widely=widely)
             if vital and not self.routes.star:
                 peers.update(ctx.some_links(GOSSIP))
             elif vital and ctx.me in (dialable := ctx.view.dialable) and origin not in dialable:

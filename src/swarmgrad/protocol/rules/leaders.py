@@ -10,6 +10,8 @@ from swarmgrad.protocol.types.run import PeerId
 ORDER_BLOCKS = 256
 """One order lasts so long. Before any seed it follows from the run's id, which the organizer can choose
 so that its allies lead in a row. It cannot find an id that does this in more than a few orders."""
+SILENT_BLOCKS = 8
+"""So many certificates are the work of several leaders, so no single one can make a voter seem silent."""
 
 
 @lru_cache(maxsize=1 << 15)
@@ -22,11 +24,19 @@ def turn_of(state: State, voter: PeerId) -> bytes:
     return rank(state.rings.seed, state.height // ORDER_BLOCKS << 32 | voter)
 
 
+def is_silent(state: State, voter: PeerId) -> bool:
+    """Whether it has lately been in no block's certificate."""
+    return state.roll.voted[voter] < state.height - SILENT_BLOCKS
+
+
 def demoted(state: State) -> list[PeerId]:
     """Voters that are likely to waste their turn. There is room for all the hostile, and for no more."""
     scores = state.workers.scores
     late = sorted(scores, key=lambda member: (-scores[member], member))
     suspects = [*(member for member in late if scores[member] > 1), *state.skipped, *late]
+    if state.revision >= 2:
+        silent = (voter for voter in state.seats.voters if is_silent(state, voter))
+        suspects += sorted(silent, key=lambda voter: (state.roll.voted[voter], voter))
     awake = (peer for peer in dict.fromkeys(suspects) if roll.is_here(state, peer))
     return [peer for peer in awake if peer in state.seats.voters][: state.seats.hostile]
 

@@ -190,6 +190,13 @@ class StatusPoll:
             if said.height == ctx.view.height and said.saved_height < ctx.view.last_height
         }
 
+    @property
+    def full(self) -> set[PeerId]:
+        """Those of the `unsaved` that have said so long after the block. Just after it, everybody does."""
+        ctx = self._ctx
+        late = ctx.committed_at + STUCK_SECONDS
+        return {peer for peer in self.unsaved if self._heard_at.get(peer, ctx.now) > late}
+
     def is_in_doubt(self, peer: PeerId) -> bool:
         """It has said that it sits out some rounds of my height."""
         return peer in self._muted and self._muted[peer].height == self._ctx.view.height

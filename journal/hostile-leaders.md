@@ -1,0 +1,3 @@
+# Hostile leaders and relays
+
+What may a hostile leader or relay cost a block?
