@@ -120,6 +120,7 @@ A step either takes one gradient from each crew, or a *round* of several local s
 |---|---|---|
 | [What a swarm is worth](worth.md) | How much sooner than one machine does it reach a loss, and what should `init` choose? | yes |
 | [The size of a step](step-size.md) | How many batches does a step get, and when does a run end? | in part |
+| [Idle weights](idle-weights.md) | How does a run skip a weight that has no gradient? | yes |
 | [Short steps](short-steps.md) | What does the optimizer do when a step is not full? | yes |
 | [Overlap](overlap.md) | Should computing overlap the exchange? | in part |
 | [Local steps](local-steps.md) | How many bytes do rounds of local steps save? | in part |

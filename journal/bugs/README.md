@@ -18,7 +18,6 @@ A limit has an argument that no fix is possible.
 - [When fewer members came than expected, the optimizer changed in silence (US1)](short-steps-change-the-optimizer.md)
 - [An outage of the data spent the odds, so crews grew for good (LD4)](outage-spends-the-odds.md)
 - [Momentum moves a weight in the steps that give it no gradient](momentum-moves-idle-weights.md)
-- [A run's packing changed a script's model (BA3, SC6, SC7)](packing-changes-the-model.md)
 - [The reading of a loop missed late terms, and refused a logged loss](loop-reading-misses-late-terms.md)
 - [An exact run convicted an honest peer over a table outside the model (SC4)](table-outside-the-model.md)
 - [A slowdown of the whole swarm benched honest members](slow-swarm-benches-the-honest.md)

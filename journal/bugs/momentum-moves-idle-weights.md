@@ -22,6 +22,8 @@ With SGD the difference passes. With Adam it acts like a higher rate for those w
 
 With that change to the six-headed script, `init` accepted it, and the export's weights were within 1% of the script's movement. The script `experts` in [sound_scripts.py](../sound_scripts.py) was refused at step 2 for the same reason. It now has that change, and `init` accepts it.
 
-**Open.** The test sees only the weights that its 60 steps reach, and only in a script that has a loop. PyTorch's Adam also counts a weight's steps from its first gradient, and a run counts from its first step. So their corrections of the moments differ for a while.
+**A second fix.** The test sees only the weights that its 60 steps reach, so a head that fell idle later went on moving. A new run now [skips idle weights](../idle-weights.md) as PyTorch does, and Adam counts each weight's own steps. The refusal remains only for rounds and for fewer than 8 bits.
 
-**Tests.** `test_a_loop_whose_optimizer_skips_an_idle_head_is_refused_with_advice_that_works` and `test_an_idle_head_that_a_run_would_not_move_is_accepted` in `tests/tasks/test_script_loop.py`. `test_a_head_that_falls_idle_after_150_steps_is_refused` is a strict expected failure.
+**Open.** Those runs, and stored ones, still move a weight that falls idle late. No expected failure shows this.
+
+**Tests.** `tests/parity/test_idle_weights.py`, `tests/numeric/test_tensors.py`, and `test_a_run_skips_an_idle_head_if_its_loop_does` in `tests/tasks/test_script_loop.py`.

@@ -68,4 +68,6 @@ The refusal at `init` is gone, and is in dda24482.
 
 **Limit.** The radius is fixed before a step's batches are drawn, so the first outsized gradient of a kind is cut under any rule that keeps promise 3. Format 7 has replaced the rule above by [one that follows the slices](../slices.md), which has the same limit. No expected failure shows this limit.
 
+Such a cut is now named: the `applied` event says how much was `kept`, a peer's line of progress counts the steps, and `verify` lists them. `test_a_step_that_the_radii_shorten_is_named` shows the first. The naming showed at once that a calm run of a small script lost up to two thirds of a slice in each of its first steps. The first radius suited the mean of many batches, and a script's step has one. A new custom task with under 16 batches in a step now begins with a radius that is up to four times as wide. We did not build a repeat of the step under a wider radius. A forged slice could then widen the radius at will, unless more members signed the repeat.
+
 The threat model lists this. `tests/parity/test_rare_classes.py` measures it.

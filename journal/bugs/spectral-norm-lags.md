@@ -13,8 +13,6 @@ These are the distances from the two unit vectors of a run after four steps:
 | PyTorch | 0.033 | 0.019 |
 | PyTorch with that rule | 0.001 | 0.005 |
 
-**Fix.** Founding refuses a buffer that a batch changes and leaves with a length of one. That finds both of PyTorch's spectral norms, and one that is written by hand. The cost is that such a model cannot be trained, although the one in the test of parity had reached PyTorch's loss.
+**Fix.** At first founding refused spectral norm. From revision 2, a buffer that holds a negative value is known to be no variance, and crosses zero freely. That also mends stored runs and the means of BatchNorm, and the refusal is gone. A buffer without a negative value still makes its first crossing a step or two late, since it looks just like a variance.
 
-Runs that are already founded keep the lag. A run could spare the buffers that hold negative values from the start, since those are no variances. That would change how a step is applied, and was not tried.
-
-**Test.** `test_spectral_norm_is_refused` in `tests/parity/test_spectral_norm.py`. Beside it, `test_a_stored_run_has_pytorchs_vectors` is a strict expected failure that shows the lag, and the test of parity still holds such a run to PyTorch's loss.
+**Test.** `test_a_run_has_pytorchs_vectors` in `tests/parity/test_spectral_norm.py`, and `tests/numeric/test_tensors.py`.

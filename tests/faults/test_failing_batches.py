@@ -181,3 +181,25 @@ def test_errors_that_come_back_after_one_step_cost_no_batch(streaming, peers):
     fail_for(swarm, {37: 15, 38: 15})
     used, left_out = finish(swarm)
     assert used == dict.fromkeys(range(40 * peers), 1) and not left_out
+
+
+def magnify(swarm, number, factor):
+    sound, dataset = swarm.task.gradient, swarm.run.task.dataset
+
+    def gradient(parameters, seed, share):
+        return sound(parameters, seed, share) * (factor if dataset.batch(seed).number == number else 1)
+
+    swarm.task.gradient = gradient
+
+
+def test_a_batch_whose_gradient_the_packing_would_cut_is_left_out_and_named(streaming):
+    magnify(swarm := streaming(4, 48, 48), 17, 1e18)
+    counted, left_out = finish(swarm)
+    assert set(left_out) == {17} and set(counted) == set(range(48)) - {17}
+    assert {note["reason"] for note in swarm.noted("batch_failed")} == {failures.TOO_LARGE}
+
+
+def test_a_step_that_the_radii_shorten_is_named(streaming):
+    magnify(swarm := streaming(4, 48, 48), order.batch_at(swarm.run, 21), 1000)
+    finish(swarm)
+    assert {note["step"] for note in swarm.noted("applied") if note.get("kept", 1) < 0.5} == {6}

@@ -40,7 +40,7 @@ SHOWN = {
     "task.": """
         name options shards code_digest local_steps validation_steps tensors fixed_shards portable_initial
         lenient arithmetic dataset keeps_modes configuration decides_in_float32 revised sorts_listings
-        strict
+        strict skips_idle
     """,
     "calibration.": "floats trainable radius initial_loss",
     "precision.": "input_bits slice_bits",

@@ -22,8 +22,3 @@ def train(peers, steps, task, options, seed=0):
     state = swarm.hosts[0].peer.ctx.view.state
     assert state.training.counted == steps * peers and not state.workers.notices
     return swarm, swarm.hosts[0].engine.model
-
-
-def admit_spectral_norm(monkeypatch):
-    """Runs that were founded before it was refused still train it."""
-    monkeypatch.setattr("swarmgrad.node.setup.founding.require_faithful_updates", lambda *_: None)

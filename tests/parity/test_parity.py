@@ -95,9 +95,6 @@ def train_alone(problem, run, batches):
 @pytest.mark.parametrize("name", PROBLEMS)
 def test_the_exported_model_is_as_good_as_one_processs(name, monkeypatch, tmp_path):
     swarm = swarm_of_processes if os.environ.get("PARITY_PROCESSES") else simulated_swarm
-    if name == "SpectralNorm":
-        calm.admit_spectral_norm(monkeypatch)
-        swarm = simulated_swarm
     check_loss(name, *swarm(name, monkeypatch, tmp_path))
 
 

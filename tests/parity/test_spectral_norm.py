@@ -1,8 +1,7 @@
-"""The vectors of spectral norm are buffers that turn quickly, and a run cannot follow them."""
+"""The vectors of spectral norm are buffers that turn quickly, and whose values often cross zero."""
 
 import pytest
 
-from swarmgrad.errors import UserError
 from swarmgrad.lab.simulator import simulation
 from swarmgrad.numeric.specs import OptimizerSpec
 
@@ -31,15 +30,13 @@ def make(setup):
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a buffer changes its sign a step or two late")
-def test_a_stored_run_has_pytorchs_vectors(tmp_path, monkeypatch):
+def test_a_run_has_pytorchs_vectors(tmp_path, monkeypatch):
     (tmp_path / "normed.py").write_text(TASK)
     monkeypatch.syspath_prepend(tmp_path)
     import normed
 
     sgd = OptimizerSpec("sgd", RATE, momentum=0.9, weight_decay=0)
     monkeypatch.setattr(simulation, "default_optimizer", lambda *_: sgd)
-    calm.admit_spectral_norm(monkeypatch)
     swarm, model = calm.train(2, STEPS, "normed:make", {"arithmetic": "plain"})
     alone, first = normed.build(), swarm.task.tensors(swarm.task.initial())
     alone.load_state_dict({name: torch.tensor(array) for name, array in first.items()})
@@ -53,10 +50,3 @@ def test_a_stored_run_has_pytorchs_vectors(tmp_path, monkeypatch):
         pytest.fail("even the weights differ, which has another cause")
     for name, vector in alone.named_buffers():
         assert torch.dist(last[name], vector) < 0.01, name
-
-
-def test_spectral_norm_is_refused(tmp_path, monkeypatch):
-    (tmp_path / "normed.py").write_text(TASK)
-    monkeypatch.syspath_prepend(tmp_path)
-    with pytest.raises(UserError, match=r"\._u' is a direction that each batch turns, as in spectral norm"):
-        calm.train(2, 4, "normed:make", {"arithmetic": "plain"})

@@ -10,6 +10,7 @@ import pytest
 from swarmgrad.crypto.keys import Identity
 from swarmgrad.errors import UserError
 from swarmgrad.node.setup.founding import Charter, Inheritance, found
+from swarmgrad.numeric.specs import Precision
 from swarmgrad.protocol.types.run import Rules, Workload
 from swarmgrad.protocol.types.signing import member_of
 from swarmgrad.tasks.registry import default_optimizer, script_steps
@@ -74,12 +75,12 @@ MATCHES = "The task matches the script's loop for {} steps, in {} of 10 epochs."
 def init(founder, install, monkeypatch):
     """Founds the script, and returns the run and what its founder was told."""
 
-    def run(*, loop=LOOP, arithmetic="plain", step_batches=1, inherit=lambda _: None, **parts):
+    def run(*, loop=LOOP, arithmetic="plain", step_batches=1, bits=0, inherit=lambda _: None, **parts):
         install("looping.py", (SCRIPT + loop).format(**USUAL | parts))
         spec, said = founder.prepare("looping:main", arithmetic=arithmetic), []
         steps = script_steps(spec)
         optimizer, rules = default_optimizer(spec, steps), Rules(Workload(step_batches))
-        charter = Charter("test", 1, steps, spec, optimizer, rules=rules, report=said.append)
+        charter = Charter("test", 1, steps, spec, optimizer, Precision(bits), rules, report=said.append)
         members = [member_of(Identity(bytes(32)), "127.0.0.1:1")]
         return found(charter, founder.folder, members, inherit(spec))[0], " ".join(said)
 
@@ -494,12 +495,18 @@ HEADS = {
 @pytest.mark.parametrize(
     "optimizer", ["SGD(model.parameters(), 0.1, momentum=0.9)", "AdamW(model.parameters(), 0.01)"]
 )
-def test_a_loop_whose_optimizer_skips_an_idle_head_is_refused_with_advice_that_works(init, optimizer):
-    """PyTorch leaves a head alone in the steps that do not reach it. A run's momentum goes on moving it."""
+def test_a_run_skips_an_idle_head_if_its_loop_does(init, optimizer):
+    for loop, skips in (LOOP, True), (LOOP.replace("zero_grad()", "zero_grad(set_to_none=False)"), False):
+        run, said = init(**HEADS, optimizer=optimizer, loop=loop)
+        assert MATCHES.format(60, 10) in said and run.task.skips_idle is skips
+
+
+def test_a_run_that_cannot_skip_an_idle_head_is_refused_with_advice_that_works(init):
+    """With fewer bits, the mark of an idle weight would spoil the rounding of its neighbours."""
     with pytest.raises(UserError, match=r"skips '3\.heads\.\d\.weight'.*zero_grad\(set_to_none=False\)"):
-        init(**HEADS, optimizer=optimizer)
+        init(**HEADS, bits=6)
     mended = LOOP.replace("zero_grad()", "zero_grad(set_to_none=False)")
-    assert MATCHES.format(60, 10) in init(**HEADS, optimizer=optimizer, loop=mended)[1]
+    assert MATCHES.format(60, 10) in init(**HEADS, bits=6, loop=mended)[1]
 
 
 @pytest.mark.parametrize(
@@ -543,7 +550,6 @@ def counting(test, times=1):
             counting(" > 20", times=1e15) | {"optimizer": "SGD(model.parameters(), 1e-17)"},
             r"packed updates would move '\d\.\w+' \d+% otherwise",
         ),
-        ({"model": "nn.utils.spectral_norm(model[0])"}, r"'0\.weight_u' .* as in spectral norm"),
     ],
 )
 def test_what_a_runs_packing_would_change_is_refused(init, parts, message):
@@ -559,24 +565,6 @@ def test_a_trained_run_with_a_count_cannot_begin_to_share_its_steps(init, founde
         init(**counting(" > 500"), step_batches=4, inherit=inherit)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="founding sees only the first batches")
-def test_a_late_update_that_the_packing_would_cut_is_refused(init):
-    with pytest.raises(UserError):
-        init(**counting(" > 500", times=1e15) | {"optimizer": "SGD(model.parameters(), 1e-17)"})
-
-
 @pytest.mark.parametrize("test", [".round() % 4 == 0", " > 3"])
 def test_a_count_that_rounding_cannot_harm_is_accepted(init, test):
     assert init(**counting(test))[1].startswith(MATCHES.format(60, 10))
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the tested steps all reach the head")
-def test_a_head_that_falls_idle_after_150_steps_is_refused(init):
-    """A run cannot skip an idle head as PyTorch does, so only a refusal is right."""
-    is_late = "model.count.add_(model.training) > 150"
-    with pytest.raises(UserError, match="set_to_none=False"):
-        init(
-            model=HEADS["model"] + "; model.register_buffer('count', torch.zeros(()))",
-            build="loader = DataLoader(ROWS, 5, shuffle=True)",
-            loss=f"F.cross_entropy(model(x) if {is_late} else model[3].heads[0](model(x)), y)",
-        )

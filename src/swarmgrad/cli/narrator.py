@@ -93,7 +93,7 @@ class Narrator:
         self._started_at = 0.0
         self._taking_part = False
         self._line_is_open, self._resumed_at = False, 0.0
-        self._waiting = 0
+        self._waiting = self._cut = 0
 
     def __call__(self, event: Event) -> None:
         name, ctx = event["event"], self.ctx
@@ -102,6 +102,7 @@ class Narrator:
         self._work.observe(event)
         if name in ("applied", "replayed"):
             self._applied.append(event)
+            self._cut += 1 if name == "applied" and "kept" in event else 0
             self._tell_idleness(ctx)
             self._tell_of_newcomers(ctx)
             self._show_progress(ctx)
@@ -228,6 +229,8 @@ class Narrator:
             parts.append(f"{seconds:.2f} s a step")
         if (last := state.training.last_step) and last.batches < last.divisor:
             parts.append(f"{last.batches:,} of {last.divisor:,} batches")
+        if self._cut:
+            parts.append(f"{self._cut:,} shortened by the radii")
         peers, crews = len(ctx.view.voters), len(ctx.view.crews)
         parts.append(f"{peers} peer{'s' * (peers != 1)}" + f" in {crews} crews" * (crews > 1))
         return ", ".join([f"Step {step:,} of {expected_steps(ctx.view):,}", *parts])

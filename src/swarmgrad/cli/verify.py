@@ -4,6 +4,7 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Iterable
 from itertools import groupby
 
+from swarmgrad.cli.endings import name_steps
 from swarmgrad.cli.options import add_folder
 from swarmgrad.node.home import Home
 from swarmgrad.node.inspect.bans import Ban
@@ -54,6 +55,9 @@ def run(arguments: Namespace) -> None:
     say(f"Checked every byte of {report.files} packs and data shards.")
     if report.replayed:
         say(f"Recomputed the state hashes of steps {_ranges(report.replayed)}.")
+    if report.cut:
+        least = min(report.cut.values())
+        say(f"The clipping radii shortened {name_steps(report.cut)}, at worst a slice to {least:.0%}.")
     if report.checkpoints:
         say(f"Checked each checkpoint held, up to that of step {report.checkpoints[-1]}.")
     if skipped := sorted(set(range(report.start + 1, report.steps + 1)) - set(report.replayed)):

@@ -47,7 +47,7 @@ def nodes(pairs: bytes, key: bytes, /) -> bytes:
 def checksum(words: Buffer, first: int, /) -> int:
     """Of 32-bit words, numbered from `first`. Those of a vector's parts add up to its own, modulo 2**64."""
 
-def all_finite(values: Floats, /) -> bool: ...
+def all_within(values: Floats, limit: float, /) -> bool: ...
 def add(total: Floats, part: Floats, begins: bool, divisor: float, /) -> bool:
     """Returns whether the part holds a value that is not finite."""
 

@@ -27,6 +27,8 @@ Stage = Literal["input", "slice"]
 KEY_BYTES = 8
 SMALLEST = 2.0**-50
 """Any smaller value is sent as zero."""
+LARGEST = 2.0**40
+"""Any larger value is cut to this size."""
 
 
 class Aggregate(NamedTuple):

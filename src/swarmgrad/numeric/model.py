@@ -10,12 +10,13 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from swarmgrad.crypto.hashing import Buffer
-from swarmgrad.numeric import _kernels, muon
+from swarmgrad.numeric import _kernels, muon, tensors
 from swarmgrad.numeric.braking import STRIPE_FLOATS, braking_gains, no_gains, unbraked
 from swarmgrad.numeric.codec import Aggregate, Codec, Floats, Lengths, Radii
 from swarmgrad.numeric.rates import FULL_STEP, momentum, span_rates
 from swarmgrad.numeric.rates import learning_rate as learning_rate
 from swarmgrad.numeric.specs import OptimizerSpec
+from swarmgrad.numeric.tensors import Skips, Stretch, Tensors
 from swarmgrad.numeric.threads import blob_of, threads_for
 
 PIECE_FLOATS = 1 << 16
@@ -32,10 +33,10 @@ class Update(NamedTuple):
     """One step of the optimizer, as the kernels take it."""
 
     aggregate: Aggregate
-    settings: tuple[int, bool, float, float, float, bytes, int]
-    """The kernel's rule, whether SGD looks ahead, momentum, beta2, epsilon, the gains, a stripe's size."""
-    spans: Spans
-    """Where each stretch of the trained floats stops, with its rate and weight decay."""
+    settings: tuple[int, bool, float, float, float, bytes, int, bytes]
+    """The rule, whether SGD looks ahead, momentum, beta2, epsilon, gains, a stripe's size, signed buffers."""
+    spans: tuple[tuple[int, float, float, int], ...]
+    """Where each stretch of the trained floats stops, with its rate, its weight decay and its skips."""
     step: int
     trainable: int
     before: Floats
@@ -49,6 +50,7 @@ class Preview(NamedTuple):
     parameters: Floats
     state_hash: bytes
     checksum: int
+    idle: Sequence[Stretch]
 
 
 class Rotten(Exception):
@@ -148,6 +150,12 @@ class Model:
         """How many steps the schedule is behind. Short steps hold it back in a run that ends by batches."""
         self.size = FULL_STEP
         """That of the next step."""
+        self.tensors = Tensors()
+        """Those that the next step tells apart."""
+        self.kept = 1.0
+        """The least share of a slice that the last step's projection has kept."""
+        self.skips: Skips = {}
+        """A part of the state, since Adam counts each weight's steps. It follows from the slices alone."""
         self.parameters: Floats = np.require(parameters, np.float32, ["C", "A", "W"])
         self._moments = zeros(trainable, _moment_type(spec))
         """SGD's momentum, or both of AdamW's moments in 16 bits each."""
@@ -217,7 +225,7 @@ class Model:
         aggregate = unbraked(self.spec, codec, slices, radii, lengths)
         self._fold_into(self._average, self.size.stride)
         made = self._update(codec, aggregate, lengths, self.parameters, moves_moments=True)
-        self.step, self.checksum = self.step + 1, made.checksum
+        self._count(made)
         return made.state_hash
 
     def preview(
@@ -235,8 +243,13 @@ class Model:
         self._owed = (preview.update._replace(after=None, moves_moments=True),)
         if self._sums:
             self._sums.owed = self.checksum
-        self.parameters, self.checksum = preview.parameters, preview.checksum
-        self.step += 1
+        self.parameters = preview.parameters
+        self._count(preview)
+
+    def _count(self, taken: Preview) -> None:
+        self.step, self.checksum = self.step + 1, taken.checksum
+        self.kept = float(np.frombuffer(taken.update.aggregate.factors).min())
+        self.skips = self.skips | {start: self.skips.get(start, 0) + 1 for start, _ in taken.idle}
 
     def settle(self) -> None:
         """Bring the moments up to date, which lets go of the old parameters."""
@@ -269,6 +282,7 @@ class Model:
             spec.epsilon * math.sqrt(self.size.stride),
             gains.tobytes(),
             STRIPE_FLOATS,
+            tensors.signed_edges(self.parameters, self.tensors.buffers),
         )
         state = self.step + 1, self.trainable, self.parameters, self._moments
         spans = span_rates(spec, self.trainable, self.position, self.size)
@@ -279,7 +293,10 @@ class Model:
             # The kernel keeps their momentum, and at a rate of 0 leaves their weights.
             pairs = zip(spec.spans, spans, strict=True)
             spans = tuple((span.stop, 0.0, 0.0) if span.rows else own for span, own in pairs)
-        update, hasher = Update(aggregate, settings, spans, *state, out, moves_moments), Hasher()
+        weights = () if has_matrices else self.tensors.weights
+        idle = tensors.marked(aggregate, weights)
+        skipping = tensors.with_skips(spans, weights, idle, self.skips if weights else {})
+        update, hasher = Update(aggregate, settings, skipping, *state, out, moves_moments), Hasher()
         # Muon needs the old momentum, and the kernel must not write over the weights that Muon has moved.
         if has_matrices and moves_moments:
             self._move_matrices(aggregate, gain, rates, out)
@@ -294,7 +311,7 @@ class Model:
             self.require_intact()
         elif self._sums and not (in_one_pass or flags):
             _require_sum(hasher.checksum, written)
-        return Preview(update, out, hasher.state_hash, hasher.checksum)
+        return Preview(update, out, hasher.state_hash, hasher.checksum, idle)
 
     def _trained_length(self, aggregate: Aggregate, lengths: Lengths) -> float:
         """The slices' lengths save a pass, unless the vector has buffers."""

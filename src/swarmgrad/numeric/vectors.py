@@ -1,11 +1,18 @@
 """Plain passes over whole vectors, which several threads can share."""
 
 from swarmgrad.numeric import _kernels
-from swarmgrad.numeric.codec import Floats, flat
+from swarmgrad.numeric.codec import LARGEST, Floats, flat
+
+_LARGEST_FLOAT = (2 - 2.0**-23) * 2.0**127
 
 
 def is_finite(vector: Floats) -> bool:
-    return _kernels.all_finite(flat(vector).ravel())
+    return _kernels.all_within(flat(vector).ravel(), _LARGEST_FLOAT)
+
+
+def can_be_packed(vector: Floats) -> bool:
+    """Whether it is finite, and has no value that the packing would cut."""
+    return _kernels.all_within(flat(vector).ravel(), LARGEST)
 
 
 def add_to_mean(total: Floats, part: Floats, place: int, count: int) -> bool:

@@ -51,6 +51,8 @@ class ModelState:
     """The digest of the radii that bound the next step."""
     radius: float | None = field(default=None, compare=False)
     """For the log: that of the whole vector in this step, if the step has just been applied."""
+    kept: float = field(default=1.0, compare=False)
+    """For the log: the least share of a slice that the projection has kept in this step."""
     was_rebuilt: bool = field(default=False, compare=False)
     """For the log: the host has found the model damaged since the step before, and has replayed it."""
 

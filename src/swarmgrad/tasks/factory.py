@@ -44,6 +44,8 @@ class Setup:
     """Likewise."""
     strict: bool = False
     """Likewise."""
+    marks_idle: bool = False
+    """Whether a training script's gradient shows which weights its batch has not reached."""
     has_loop: bool = False
     """Whether a training script keeps its own loop, against which its task is tested."""
     whole_batches: bool = False

@@ -1,6 +1,6 @@
 """The whole model state as verified pieces, so that it can be fetched from many peers at once."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from itertools import chain, islice
 
 import msgspec
@@ -11,6 +11,7 @@ from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.bounded import BoundedModel
 from swarmgrad.numeric.model import state_arrays
 from swarmgrad.numeric.radii import Radii
+from swarmgrad.numeric.tensors import Skips
 from swarmgrad.protocol.sync import stripes
 from swarmgrad.protocol.types.records import Digest, Record, encode, parse
 from swarmgrad.protocol.types.run import Run
@@ -26,6 +27,8 @@ class Manifest(Record, frozen=True, omit_defaults=True):
     """Stripe by stripe, the arrays of the model's state. Step 0 has only parameters."""
     radii: bytes = b""
     """As they were when the first stripe was taken. Those of a run's start follow from its run file."""
+    skips: tuple[tuple[int, int], ...] = ()
+    """The items of `Model.skips`, likewise."""
 
 
 _MANIFEST = msgspec.msgpack.Decoder(Manifest)
@@ -42,11 +45,14 @@ def _pieces(arrays: Sequence[Vector], stripe: slice) -> list[memoryview]:
     return [array[stripe].view(np.uint8).data for array in arrays if len(array) > stripe.start]
 
 
-def initial(parameters: Vector, step: int = 0, moments: Sequence[Vector] = ()) -> list[Blob]:
+def initial(
+    parameters: Vector, step: int = 0, moments: Sequence[Vector] = (), skips: Mapping[int, int] = {}
+) -> list[Blob]:
     """The manifest of a run's start, and then its pieces, which are views of the arrays."""
     arrays = [parameters, *moments] if step else [parameters]
     pieces = [Blob.of(piece) for stripe in stripes.cut(len(parameters)) for piece in _pieces(arrays, stripe)]
-    return [Blob.of(encode(Manifest(FORMAT, step, tuple(piece.digest for piece in pieces)))), *pieces]
+    digests = tuple(piece.digest for piece in pieces)
+    return [Blob.of(encode(Manifest(FORMAT, step, digests, skips=tuple(sorted(skips.items()))))), *pieces]
 
 
 class Cutter:
@@ -55,7 +61,7 @@ class Cutter:
     def __init__(self, run: Run) -> None:
         self._run, self._ranges = run, stripes.cut(run.calibration.floats)
         self._digests: list[bytes] = []
-        self._radii = b""
+        self._radii, self._skips = b"", Skips()
 
     def take(self, model: BoundedModel) -> dict[int, list[Blob]]:
         """The pieces of each stripe that is due. They are views, so the next step spoils them."""
@@ -64,13 +70,14 @@ class Cutter:
         if due:
             model.require_intact()  # Only now, so that it vouches for what was hashed.
         if 0 in due:
-            self._digests = []
+            self._digests, self._skips = [], model.skips
             self._radii = model.radii.to_bytes() if model.step > self._run.start else b""
         self._digests += [piece.digest for pieces in taken.values() for piece in pieces]
         return taken
 
     def manifest(self, step: int) -> Blob:
-        return Blob.of(encode(Manifest(FORMAT, step, tuple(self._digests), self._radii)))
+        skips = tuple(sorted(self._skips.items()))
+        return Blob.of(encode(Manifest(FORMAT, step, tuple(self._digests), self._radii, skips)))
 
 
 class Checkpoint:
@@ -82,10 +89,11 @@ class Checkpoint:
         self._stripes: list[list[bytes]] = []
         self.radii: Radii | None = None if step > run.start else first_radii(run)
         """Those after `stripes.first_step`, unless the manifest is missing."""
+        self._skips = Skips()
         if blob := store.read(manifest):
             content = parse(_MANIFEST, bytes(blob.data))
             self.radii = self.radii or Radii.from_bytes(run.calibration.floats, content.radii)
-            digests = iter(content.pieces)
+            digests, self._skips = iter(content.pieces), dict(content.skips)
             for stripe in self._ranges:
                 count = (
                     state_arrays(run.optimizer) if step and stripe.start < run.calibration.trainable else 1
@@ -111,6 +119,7 @@ class Checkpoint:
         first, parameters = stripes.first_step(run, self.step), zeros(run.calibration.floats, np.float32)
         radii = self.radii or first_radii(run)
         model = BoundedModel(run.optimizer, run.calibration.trainable, parameters, radii, first, zeros)
+        model.skips = self._skips
         for step in range(first, self.step + 1):
             # The radii follow every step, so no later stripe is of use once one step is missing.
             if step > first and not (self.radii and advance(model)):

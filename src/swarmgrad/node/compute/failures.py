@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from swarmgrad.errors import DiskError, Inexact, UserError, describe, has_lost_device, is_machines_fault
 from swarmgrad.node.compute.divergence import diverged, is_finite
+from swarmgrad.numeric.vectors import can_be_packed
 from swarmgrad.protocol.training.jobs import TaskFailed, Unable
 from swarmgrad.tasks.base import DamagedData, HiddenState, Vector
 
@@ -15,6 +16,7 @@ MEMORY_WAITS = (0.0, 0.5, 2.0)
 SPARE_SHARE, QUICK_SECONDS = 0.3, 0.25
 """A deadline leaves about this share of a job's usual time to spare, and at least so many seconds."""
 NOT_FINITE = "the gradient is not finite"
+TOO_LARGE = "the gradient has a value of over 1e12, which a swarm cannot send: scale the loss down"
 
 Computation = Callable[[], Vector]
 
@@ -23,6 +25,17 @@ class Failure(NamedTuple):
     reason: str
     by_machine: bool = False
     """It says nothing about the batch."""
+
+
+class _TooLarge(Exception):
+    pass
+
+
+def uncut(gradient: Vector) -> Vector:
+    """A batch fails if the packing would cut its gradient."""
+    if not can_be_packed(gradient) and is_finite(gradient):
+        raise _TooLarge
+    return gradient
 
 
 def attempt(compute: Computation) -> Vector | Failure:
@@ -126,6 +139,8 @@ def _require_any_to_work(proven: Iterable[Computation], failure: Failure, step: 
             return
     if failure.reason == NOT_FINITE:
         raise diverged(f"no gradient is finite at step {step}")
+    if failure.reason == TOO_LARGE:
+        raise diverged(f"at step {step} every gradient has a value of over 1e12, which a swarm cannot send")
     raise UserError(f"every batch fails on this machine at step {step} ({failure.reason})")
 
 
@@ -134,6 +149,8 @@ def _once(compute: Computation) -> Vector | Failure:
         gradient = compute()
     except DamagedData:
         raise
+    except _TooLarge:
+        return Failure(TOO_LARGE)
     except (HiddenState, Inexact) as error:
         # Only this batch may take such a path through the task, so the run goes on without it.
         return Failure(str(error))

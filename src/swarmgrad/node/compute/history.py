@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import cached_property
 from itertools import chain, islice, zip_longest
 
 import msgspec
@@ -13,11 +14,12 @@ from swarmgrad.crypto.keys import Verifier
 from swarmgrad.errors import Invalid, UserError
 from swarmgrad.node.compute import bases
 from swarmgrad.node.compute.checkpoints import Checkpoint, first_radii
-from swarmgrad.node.compute.updates import codec_of
+from swarmgrad.node.compute.updates import codec_of, tensors_of
 from swarmgrad.node.storage.records import CACHE, RECENT
 from swarmgrad.node.storage.store import Store
 from swarmgrad.numeric.bounded import BoundedModel
 from swarmgrad.numeric.codec import Codec
+from swarmgrad.numeric.tensors import Tensors
 from swarmgrad.protocol.core_jobs import ANY_HEIGHT, WalRecord
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.state import State
@@ -62,6 +64,10 @@ class History:
         self._store, self._run, self._regenerate = store, run, regenerate
         self.run_at = amended or run.at
         self.mapper = store.mapper
+
+    @cached_property
+    def _tensors(self) -> Tensors:
+        return tensors_of(self._run)
 
     def block(self, height: int) -> Block:
         for block in self.blocks(height, 1):
@@ -181,7 +187,7 @@ class History:
     def tune(self, model: BoundedModel, work: StepRecord) -> Codec:
         """Give a model the rates of this step, and return the step's codec."""
         model.spec, model.lag = self.run_at(work.number).optimizer, work.number - 1 - work.position
-        model.size = work.size
+        model.size, model.tensors = work.size, Tensors() if work.is_of_revision_1 else self._tensors
         return codec_of(self._run, len(work.roots))
 
     def radii_from(self, step: int) -> Iterator[tuple[StepRecord, list[Buffer], tuple[float, ...]]]:

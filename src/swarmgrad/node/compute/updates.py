@@ -7,6 +7,7 @@ from functools import lru_cache
 import numpy as np
 
 from swarmgrad.crypto.hashing import Blob
+from swarmgrad.numeric import tensors
 from swarmgrad.numeric.aggregation import rule_named
 from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.inputs import PackedUpdate, pack_update
@@ -32,6 +33,10 @@ def codec_of(run: Run, columns: int) -> Codec:
     return _codec(run.calibration.floats, columns, run.precision, rule)
 
 
+def tensors_of(run: Run) -> tensors.Tensors:
+    return tensors.Tensors.of(run.task.tensors, skips_idle=run.task.skips_idle is True)
+
+
 def compute_update(
     run: Run, task: Task, parameters: Vector, job: UpdateJob, name: bytes, columns: int = 1
 ) -> PackedUpdate:
@@ -47,7 +52,8 @@ def scheduled_step(run: Run, job: UpdateJob) -> int:
 
 
 def packed(run: Run, update: Vector, name: bytes, columns: int) -> PackedUpdate:
-    return pack_update(codec_of(run, columns), name, settled(run, update))
+    idle = tensors.unreached(update, tensors_of(run).weights)
+    return pack_update(codec_of(run, columns), name, tensors.with_marks(settled(run, update), idle))
 
 
 def slice_of(run: Run, radii: Radii, plan: Plan, name: bytes, column: int, inputs: Sequence[Blob]) -> Blob:

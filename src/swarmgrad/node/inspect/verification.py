@@ -46,6 +46,8 @@ class Report:
     files: int = 0
     replayed: list[int] = field(default_factory=list)
     """The steps whose state hash was recomputed from their aggregate."""
+    cut: dict[int, float] = field(default_factory=dict)
+    """For those of them that the radii have shortened, the least share of a slice that was kept."""
     checkpoints: list[int] = field(default_factory=list)
     bans: list[Ban] = field(default_factory=list)
     unseen_bans: dict[int, int] = field(default_factory=dict)
@@ -287,6 +289,8 @@ class _Verification:
         require(state_hash == published, f"replaying step {step} does not give its published state hash")
         self._compare_with_log(step, state_hash)
         self.report.replayed.append(step)
+        if model and model.kept < 1:
+            self.report.cut[step] = model.kept
         return model
 
     def _checkpoint(self, model: BoundedModel | None, step: int) -> BoundedModel | None:

@@ -58,6 +58,7 @@ UNLISTED = frozenset(" ".join([_WORDED, _DERIVED, *_EXEMPT.values()]).split())
 _CORRECTIONS = {
     "task.revised": "its task gets the corrections of newer runs to smaller batches, averages and experts",
     "task.decides_in_float32": "its task compares and truncates numbers as float32 would, like newer runs",
+    "task.skips_idle": "its optimizer skips a weight without a gradient, like PyTorch and newer runs",
     "task.sorts_listings": "its task finds a folder's files in the order of their names, like newer runs",
 }
 """Founding turns these on by itself, so their names would mean nothing to a volunteer."""

@@ -107,7 +107,7 @@ def _own_origin(run: Run, origin: Origin, source: Source) -> Origin:
 def starts_with(run: Run, origin: Origin, own: FirstModel) -> Sequence[Blob]:
     """The run's first checkpoint if it is this model, and otherwise nothing."""
     parameters, *moments = own.arrays
-    blobs = checkpoints.initial(parameters, run.start, moments)
+    blobs = checkpoints.initial(parameters, run.start, moments, own.skips)
     stated = run.checkpoint, run.calibration.initial_digest, origin.radii or own.radii
     return blobs if stated == (blobs[0].digest, vector_digest(parameters), own.radii) else ()
 

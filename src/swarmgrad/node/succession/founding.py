@@ -76,7 +76,7 @@ def found_successor(
     parameters, *moments = model.arrays
     inheritance = Inheritance(
         origin, parameters, moments, key, run.task.tensors,
-        is_widened=run.task.arithmetic == "float64", shares_more=shares_more(charter, run),
+        is_widened=run.task.arithmetic == "float64", shares_more=shares_more(charter, run), skips=model.skips,
     )  # fmt: skip
     successor, first_checkpoint = found(charter, shards, founders, inheritance, tell)
     check_statistics(successor)

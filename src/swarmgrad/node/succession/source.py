@@ -1,7 +1,7 @@
 """A stored run, as a member reads it to found a successor, to check one, or to export one of its steps."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from itertools import islice
 from typing import NamedTuple
@@ -33,6 +33,7 @@ class FirstModel(NamedTuple):
     arrays: Sequence[Vector]
     """The parameters, and then the optimizer's state."""
     radii: bytes = b""
+    skips: Mapping[int, int] = {}
 
 
 class Source(ABC):
@@ -120,7 +121,7 @@ class Current(Source):
     def first_model(self, successor: Run) -> FirstModel | None:
         with suppress(Invalid):
             if successor.start <= self.steps and (model := self.reader.history.model_at(successor.start)):
-                return FirstModel(model.arrays, model.radii.to_bytes())
+                return FirstModel(model.arrays, model.radii.to_bytes(), model.skips)
         return None
 
     def origin(self, step: int, task: TaskSpec, seed: int) -> Origin:

@@ -129,11 +129,13 @@ static bool borrow_aggregate(Loan **loans, PyObject *fields, Aggregate *whole) {
 
 static bool borrow_spans(Loan **loans, PyObject *listed, Update *update) {
     Span *spans = scratch(loans, PyTuple_Size(listed), sizeof(Span));
-    long long stop = -1;
+    long long stop = -1, skips;
     for (int64_t i = 0; spans && i < PyTuple_Size(listed); i++) {
         Span *span = spans + i;
-        if (!PyArg_Parse(PyTuple_GetItem(listed, i), "(Ldd)", &stop, &span->rate, &span->weight_decay))
+        if (!PyArg_Parse(PyTuple_GetItem(listed, i), "(LddL)", &stop, &span->rate, &span->weight_decay, &skips))
             return false;
+        if (skips < RESTING || skips >= update->step) return refuse("a span has skipped too many steps");
+        span->skips = skips;
         if (i && stop <= span[-1].stop) return refuse("spans must be in order");
         span->stop = stop;
     }
@@ -154,10 +156,11 @@ static bool borrow_moments(Loan **loans, PyObject *owner, Update *update) {
 /* From a `model.Update`. */
 static bool borrow_update(Loan **loans, PyObject *fields, Update *update) {
     long long stripe, step, trainable;
-    PyObject *whole, *gains, *spans, *before, *moments, *after;
-    if (!PyArg_ParseTuple(fields, "O(ipdddSL)O!LLOOOp", &whole, &update->rule, &update->nesterov,
-                          &update->momentum, &update->beta2, &update->epsilon, &gains, &stripe, &PyTuple_Type,
-                          &spans, &step, &trainable, &before, &moments, &after, &update->moves_moments) ||
+    PyObject *whole, *gains, *edges, *spans, *before, *moments, *after;
+    if (!PyArg_ParseTuple(fields, "O(ipdddSLS)O!LLOOOp", &whole, &update->rule, &update->nesterov,
+                          &update->momentum, &update->beta2, &update->epsilon, &gains, &stripe, &edges,
+                          &PyTuple_Type, &spans, &step, &trainable, &before, &moments, &after,
+                          &update->moves_moments) ||
         !borrow_aggregate(loans, whole, &update->aggregate)) {
         return false;
     }
@@ -169,6 +172,8 @@ static bool borrow_update(Loan **loans, PyObject *fields, Update *update) {
         return refuse("expected one gain for each column in each stripe");
     update->stripe = stripe;
     update->gains = (const double *)PyBytes_AsString(gains);
+    update->edges = (const int64_t *)PyBytes_AsString(edges);
+    update->edge_count = PyBytes_Size(edges) / (int64_t)sizeof(int64_t);
     update->step = step;
     update->trainable = trainable;
     update->after = NULL;

@@ -8,4 +8,4 @@
 #include "wholes.h"
 
 const Kernels KERNELS = {NAME, encode, mix, decode, slice_lengths, piece_lengths, aggregate, length_of, update,
-                         leaves, nodes, checksum, all_finite, add, wholes};
+                         leaves, nodes, checksum, all_within, add, wholes};

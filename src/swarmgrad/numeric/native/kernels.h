@@ -140,7 +140,7 @@ typedef struct {
     Slice result;
 } Mix;
 
-/* `total` becomes its sum with `part`, over the divisor. If a sum `begins`, what it holds counts as zeros. */
+/* `total` becomes its sum with `part`, over the divisor. If a sum `begins`, what it holds is ignored. */
 typedef struct {
     float *total, *part, divisor;
     int begins;
@@ -157,7 +157,10 @@ typedef struct {
 typedef struct {
     int64_t stop;
     double rate, weight_decay;
+    int64_t skips; /* How many earlier steps have left it alone, or RESTING if this one does. */
 } Span;
+
+enum { RESTING = -1 };
 
 enum { RULE_SGD, RULE_ADAMW, RULE_ADAM };
 
@@ -170,6 +173,8 @@ typedef struct {
     int64_t stripe;      /* The floats in one. */
     const double *gains; /* The trained part of each slice in each stripe is multiplied by one. */
     const Span *spans;   /* The last stops at `trainable`. */
+    const int64_t *edges; /* The start and the stop of each buffer that may cross zero, in order. */
+    int64_t edge_count;
     int64_t step; /* Counts from 1. */
     int64_t trainable;
     float *before, *after; /* The parameters. `after` may be the same array, or NULL. */
@@ -223,7 +228,7 @@ typedef struct {
     bool (*leaves)(const Layout *, Slice, const uint32_t *key, uint8_t *digests);
     void (*nodes)(const uint32_t *key, uint8_t *pairs, int64_t count, uint8_t *digests);
     uint64_t (*checksum)(const uint8_t *bytes, int64_t words, int64_t first);
-    bool (*finite)(const float *values, int64_t count);
+    bool (*within)(const float *values, int64_t count, float limit);
     bool (*add)(Addition, int64_t count);
     void (*wholes)(const float *x, int64_t rows, int64_t columns, bool by_rows, float *out, float *units);
 } Kernels;

@@ -292,12 +292,15 @@ static PyObject *checksum(PyObject *self, PyObject *args) {
     return result;
 }
 
-static PyObject *all_finite(PyObject *self, PyObject *owner) {
+static PyObject *all_within(PyObject *self, PyObject *args) {
+    PyObject *owner;
+    float limit;
+    if (!PyArg_ParseTuple(args, "Of", &owner, &limit)) return NULL;
     Loan *loans = NULL;
     Py_ssize_t count = PyObject_Size(owner);
     float *values;
     bool ready = count >= 0 && borrow_floats(&loans, owner, count, 0, &values), found = false;
-    if (ready) RUN(found = kernels->finite(values, count));
+    if (ready) RUN(found = kernels->within(values, count, limit));
     give_back(loans);
     return ready ? PyBool_FromLong(found) : NULL;
 }
@@ -367,7 +370,7 @@ static PyMethodDef methods[] = {
     {"aggregate", aggregate, METH_VARARGS, NULL}, {"update", update, METH_VARARGS, NULL},
     {"builds", list_builds, METH_NOARGS, NULL},   {"use_build", use_build, METH_VARARGS, NULL},
     {"leaves", leaves, METH_VARARGS, NULL},       {"threads", threads, METH_VARARGS, NULL},
-    {"all_finite", all_finite, METH_O, NULL},     {"add", add, METH_VARARGS, NULL},
+    {"all_within", all_within, METH_VARARGS, NULL}, {"add", add, METH_VARARGS, NULL},
     {"nodes", nodes, METH_VARARGS, NULL},         {"checksum", checksum, METH_VARARGS, NULL},
     {"wholes", wholes, METH_VARARGS, NULL},       {NULL, NULL, 0, NULL},
 };

@@ -103,6 +103,7 @@ typedef struct {
 } Rates;
 
 static Rates rates_of(const Update *update, const Span *span) {
+    int64_t step = update->step - span->skips;
     return (Rates){
         .rate = (float)span->rate,
         .weight_decay = (float)span->weight_decay,
@@ -113,8 +114,8 @@ static Rates rates_of(const Update *update, const Span *span) {
         .kept = update->rule == RULE_ADAM ? 1 : (float)(1 - span->rate * span->weight_decay),
         .mean_gain = (float)(1 - update->momentum),
         .square_gain = (float)(1 - update->beta2),
-        .corrected_rate = (float)(span->rate / (1 - power(update->momentum, update->step))),
-        .root_correction = (float)(1 / sqrt(1 - power(update->beta2, update->step))),
+        .corrected_rate = (float)(span->rate / (1 - power(update->momentum, step))),
+        .root_correction = (float)(1 / sqrt(1 - power(update->beta2, step))),
     };
 }
 
@@ -181,6 +182,7 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float
     while (span->stop <= start && span->stop < update->trainable) span++;
     Rates rates = rates_of(update, span);
     uint64_t key = draw(0, (uint64_t)update->step);
+    int64_t edge = 0;
     for (int64_t run = start / layout->width; start < stop; run++, start += layout->width) {
         restore_run(&update->aggregate, run, values);
         const float *weights = update->before + start;
@@ -192,6 +194,10 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float
         for (int64_t at = 0, end; at < trained; at = end) {
             while (span->stop <= start + at) rates = rates_of(update, ++span);
             end = span->stop < start + trained ? span->stop - start : trained;
+            if (span->skips == RESTING) {
+                for (int64_t i = at; i < end; i++) values[i] = weights[i];
+                continue;
+            }
             if (update->rule == RULE_ADAM) {
                 for (int64_t i = at; i < end; i++) values[i] += weights[i] * rates.weight_decay;
             }
@@ -208,7 +214,16 @@ INLINE void update_runs(const Update *update, int64_t start, int64_t stop, float
         }
         if (!moves_weights) continue;
         int64_t length = run_length(layout, start, layout->floats);
-        for (int64_t i = trained; i < length; i++) values[i] = moved_buffer(weights[i], values[i]);
+        for (int64_t i = trained, end; i < length; i = end) {
+            while (edge < update->edge_count && update->edges[edge] <= start + i) edge++;
+            bool ends_here = edge < update->edge_count && update->edges[edge] < start + length;
+            end = ends_here ? update->edges[edge] - start : length;
+            if (edge % 2) {
+                for (int64_t at = i; at < end; at++) values[at] = flushed(weights[at] - values[at]);
+            } else {
+                for (int64_t at = i; at < end; at++) values[at] = moved_buffer(weights[at], values[at]);
+            }
+        }
         if (update->after == update->before) {
             copy_run(update->after + start, values, length);
         } else {

@@ -329,6 +329,8 @@ class Replica:
         if model.was_rebuilt:
             ctx.note("rebuilding", step=step - 1)
         figures = work.figures(ctx.me if ctx.seated else None)
+        if model.kept < 1:
+            figures["kept"] = model.kept
         ctx.reach(Milestone.APPLIED, step, state_hash=model.state_hash.hex(), radius=model.radius, **figures)
         self._aggregate_store.forget(lambda old, _: old <= step)
         self._forget_before(min(step, stripes.first_step(ctx.view.run, self._saved.checkpoint[0])))

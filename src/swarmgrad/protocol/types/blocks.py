@@ -45,6 +45,10 @@ class StepRecord(Struct, frozen=True):
         return tuple(field for field in fields if field is not UNSET)
 
     @property
+    def is_of_revision_1(self) -> bool:
+        return self.stride is UNSET
+
+    @property
     def size(self) -> StepSize:
         if self.stride is UNSET or self.planned is UNSET:
             return FULL_STEP

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Collection, Iterator
 
 import numpy as np
+from msgspec.structs import replace
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.errors import Inexact, UserError, describe, is_machines_fault
@@ -32,6 +33,7 @@ BATCHES = 4
 BATCHES_FOR_FEW_FLOATS = 32
 """Distances between long vectors hardly vary, but between short ones they do."""
 FEW_FLOATS = 1000
+MANY_BATCHES = 16
 RADIUS_FLOOR, RADIUS_CAP = 1e-9, 1e2
 """As multiples of the first radius."""
 REPEAT_TOLERANCE = 1e-5
@@ -317,6 +319,11 @@ def _check_tables(task: Task, twin: Twin | None) -> None:
             f"another processor gets other bytes in `{differing[0]}`",
             "make that a buffer of the model, which every peer gets from the founder",
         )
+
+
+def with_room_for_noise(calibration: Calibration, step_batches: int) -> Calibration:
+    """The first radius suits the mean of many batches. That of a few is longer, and varies more."""
+    return replace(calibration, radius=calibration.radius * math.sqrt(max(1, MANY_BATCHES / step_batches)))
 
 
 def first_radius(gradients: list[Sketch]) -> float:

@@ -53,17 +53,19 @@ SLIGHT = 0.05
 ROUNDING = 2.0**-22
 """Of a float32 value after a few operations."""
 SHORT_GROUP = "divide each batch's loss by `accumulate` there too, or choose one that divides len(loader)"
+WITHOUT_LOOP = "The script has no loop after a `yield`, so its task was tested only against a usual loop."
 UNCONFINED = "This kernel has no Landlock, so a native library in that loop could have changed your files."
 
 
-def compare_with_loop(task: Task, spec: TaskSpec, shards: Path) -> list[str]:
-    """Raise unless the task trains as its loop does. Returns sentences that say how far the test got.
+def compare_with_loop(task: Task, spec: TaskSpec, shards: Path) -> tuple[list[str], bool]:
+    """Raise unless the task trains as its loop does.
 
+    Returns sentences that say how far the test got, and whether the loop gives an idle weight zeros.
     The error is `Inexact` if another arithmetic might mend the difference.
     """
     task = task.inner if isinstance(task, Rounds) else task
     if not (isinstance(task, ScriptTask) and spec.script_optimizer):
-        return []
+        return [], False
     with closing(_record(spec, shards)) as messages:
         comparison = _Comparison(task, spec, spec.script_optimizer, next(messages))
         objection = next(messages)
@@ -78,7 +80,7 @@ def compare_with_loop(task: Task, spec: TaskSpec, shards: Path) -> list[str]:
     if objection:
         raise UserError(f"a swarm cannot follow the script after its `yield`, where {objection}")
     if not message.is_own_loop:
-        return ["The script has no loop after a `yield`, so its task was tested only against a usual loop."]
+        return [WITHOUT_LOOP], False
     if not comparison.steps:
         raise UserError("the script's loop never steps its optimizer: mend the loop")
     comparison.finish()
@@ -87,7 +89,7 @@ def compare_with_loop(task: Task, spec: TaskSpec, shards: Path) -> list[str]:
         f"The task matches the script's loop for {reach}. Later steps and other rows were not tested.",
         *(["The loop got no further, because the time for this test was up."] if message.is_late else []),
         *([] if landlock_version() else [UNCONFINED]),
-    ]
+    ], comparison.keeps_zeros
 
 
 def _record(spec: TaskSpec, shards: Path) -> Generator[Any, None, None]:
@@ -134,6 +136,7 @@ class _Comparison:
         """The weights that have had a gradient other than zero."""
         self._longest = 0.0
         self.steps = self.epochs = 0
+        self.keeps_zeros, self._can_skip = False, spec.skips_idle is True
 
     def add(self, step: Step) -> None:
         if step.is_short:
@@ -153,8 +156,11 @@ class _Comparison:
                 step, f"the loop has changed {step.changed[0]!r}, which a swarm would hold fixed",
                 "let the optimizer train it from the start, or make it a buffer that `loss` updates",
             )  # fmt: skip
-        self._refuse_skipped_weights(step, place)
-        self._packed.repeat(step, place)
+        self.keeps_zeros = step.keeps_zeros
+        if not (skips_idle := self._can_skip and not self.keeps_zeros):
+            self._refuse_skipped_weights(step, place)
+        self._reached.update(name for name, gradient in step.gradients.items() if gradient.any())
+        self._packed.repeat(step, place, skips_idle=skips_idle)
         self._left = step.after
 
     def finish(self) -> None:
@@ -171,7 +177,7 @@ class _Comparison:
             )
 
     def _refuse_skipped_weights(self, step: Step, place: int) -> None:
-        """PyTorch's optimizers skip a weight that has no gradient. A run gives it zeros, and steps it."""
+        """PyTorch's optimizers skip a weight that has no gradient. This run gives it zeros, and steps it."""
         skipped = self._reached - step.gradients.keys() if step.is_own_loop else set()
         if names := [name for name in self._optimizer.coasting(place) if name in skipped]:
             more = f" and {count(len(names) - 1, 'other weight')}" * (len(names) > 1)
@@ -179,7 +185,6 @@ class _Comparison:
                 step, f"the loop's optimizer skips {names[0]!r}{more} for lack of a gradient, and a swarm's "
                 "momentum would not", "call zero_grad(set_to_none=False) in the loop, so that both do alike",
             )  # fmt: skip
-        self._reached.update(name for name, gradient in step.gradients.items() if gradient.any())
 
     def _place_in_schedule(self, step: Step) -> int:
         by_epoch = self._task.schedule_by_epoch

@@ -9,6 +9,7 @@ from swarmgrad.numeric.codec import Codec
 from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.rates import with_spans
 from swarmgrad.numeric.specs import OptimizerSpec, Precision, TensorSpec
+from swarmgrad.numeric.tensors import Tensors, unreached, with_marks
 from swarmgrad.tasks.founding.loop_recorder import Step
 from swarmgrad.tasks.founding.packing import as_slices, split
 
@@ -24,13 +25,14 @@ class PackedOptimizer:
         self._squares = {row.name: np.zeros(3) for row in rows}
         """Summed over the steps: of the error in a tensor's move, of that move, and of its gradient."""
 
-    def repeat(self, step: Step, place: int) -> None:
+    def repeat(self, step: Step, place: int, *, skips_idle: bool) -> None:
         """From the loop's weights, on the loop's gradients, at this place in the schedule."""
         model, update = self._model, np.zeros(self._codec.floats, np.float32)
         weights, gradients = split(self._rows, model.parameters), split(self._rows, update)
         for name in weights:
-            weights[name][...], gradients[name][...] = step.before[name], step.gradients.get(name, 0)
-        model.lag = model.step - place
+            weights[name][...], gradients[name][...] = step.before[name], step.gradients.get(name, -0.0)
+        model.lag, model.tensors = model.step - place, Tensors.of(self._rows, skips_idle=skips_idle)
+        update = with_marks(update, unreached(update, model.tensors.weights))
         model.apply(self._codec, as_slices(self._codec, update, derive("loop step", model.step)), np.inf)
         for name in step.gradients:
             parts = weights[name] - step.after[name], step.after[name] - step.before[name], gradients[name]

@@ -95,6 +95,8 @@ class Step:
     is_own_loop: bool
     is_short: bool = False
     """Whether it is on an epoch's last, short group of batches. The steps before it were not reported."""
+    keeps_zeros: bool = False
+    """Whether the loop has ever cleared a gradient to zeros, and not to None."""
     after: Arrays = field(default_factory=dict)
     changed: list[str] = field(default_factory=list)
     """The tensors that the run holds fixed, and that no longer have their first values."""
@@ -149,6 +151,8 @@ class Recorder:
         self._parts: list[Part] = []
         self._before: Arrays = {}
         self._step: Step | None = None
+        self._last_gradients: dict[str, Tensor] = {}
+        self._keeps_zeros = False
 
     def run(self, loop: Iterator[object], packages: Collection[str], *, has_loop: bool) -> NoReturn:
         if not has_loop:
@@ -376,7 +380,9 @@ class Recorder:
             )
         if not self._steps:
             self._stop_after_loop()
-        gradients = {name: _array(x.grad) for name, x in self._trained.items() if x.grad is not None}
+        held = {name: x.grad for name, x in self._trained.items() if x.grad is not None}
+        self._keeps_zeros |= any(self._last_gradients.get(name) is x for name, x in held.items())
+        self._last_gradients, gradients = held, {name: _array(x) for name, x in held.items()}
         group = self._given["optimizer"].param_groups[0]
         kept = float(group["betas"][0] if "betas" in group else group["momentum"])
         rates = {
@@ -385,7 +391,7 @@ class Recorder:
         self._step = Step(
             self._epoch, self._parts, self._before, gradients, self._calls.scheduler_steps, kept,
             {name: rates.get(weight, 0.0) for name, weight in self._trained.items()},
-            self._is_own_loop, self._owes_short_step,
+            self._is_own_loop, self._owes_short_step, self._keeps_zeros,
         )  # fmt: skip
         self._require_scheduler_in_step()
         if self._owes_short_step:  # The loop may take it after its last batch, and then end.

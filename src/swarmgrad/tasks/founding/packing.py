@@ -40,15 +40,8 @@ def require_faithful_updates(task: Task, start: Vector, seed: int, shared_by: in
         return
     moved = start.copy()
     moved[-task.buffer_floats :] -= update[-task.buffer_floats :]
-    strides, values, next_strides = (
-        split(rows, x) for x in (update, moved, task.gradient(moved, second, 1.0).copy())
-    )
+    strides, next_strides = (split(rows, x) for x in (update, task.gradient(moved, second, 1.0).copy()))
     for name in (row.name for row in rows if row.role == "averaged"):
-        if values[name].size > 1 and values[name].min() < 0 and abs(np.linalg.norm(values[name]) - 1) < 1e-6:
-            raise UserError(
-                f"{name!r} is a direction that each batch turns, as in spectral norm, and in a swarm "
-                "it would lag behind PyTorch's: use weight_norm, or compute the norm anew in forward()"
-            )
         stride = -strides[name].ravel()
         if len(stride) != 1 or not stride[0] or not np.allclose(next_strides[name], -stride, 1e-5, 0):
             continue

@@ -48,6 +48,7 @@ from swarmgrad.tasks.pytorch.script_schedule import check_planned_length, check_
 from swarmgrad.tasks.pytorch.torch_random import seeded
 from swarmgrad.tasks.pytorch.torch_roles import fails_only_on_parts, missed_shares
 from swarmgrad.tasks.pytorch.torch_task import Batch, TorchTask
+from swarmgrad.tasks.pytorch.torch_totals import marking_idle
 from swarmgrad.tasks.sources import count
 
 MOST_DEALT_BATCHES = 1 << 22
@@ -109,7 +110,7 @@ class ScriptTask(TorchTask[nn.Module]):
             keep_padded_positions(model, lacked)
         self._own_loss, self._loader, self._validation, self._metrics = loss, loader, validation, metrics
         self._optimizer, self._scheduler, self._stepped = optimizer, scheduler, frozenset(stepped)
-        self._seed, self._dataset = setup.seed, setup.dataset
+        self._seed, self._dataset, self._marks_idle = setup.seed, setup.dataset, setup.marks_idle
         self.epochs = _whole_number("epochs", epochs)
         self.accumulate = _whole_number("accumulate", accumulate)
         self.steps_in_an_epoch = -(-len(loader) // self.accumulate)
@@ -290,9 +291,16 @@ class ScriptTask(TorchTask[nn.Module]):
             part.zero_()
         return super()._add_gradient(point, seed, share, out)
 
-    def _add_passes(self, *arguments: Any) -> None:
-        with self._without_optimizer(), without_steps(self._model) if self.revised else nullcontext():
-            super()._add_passes(*arguments)
+    def _add_passes(
+        self, point: Tensor, seed: bytes, share: float, out: Sequence[Tensor] | None, arithmetic: Any
+    ) -> None:
+        weights = [self._slots[row.name].tensor for row in self._with_role("trained")]
+        with (
+            self._without_optimizer(),
+            without_steps(self._model) if self.revised else nullcontext(),
+            marking_idle(weights, out) if self._marks_idle and out else nullcontext(),
+        ):
+            super()._add_passes(point, seed, share, out, arithmetic)
 
     @contextmanager
     def model_at(self, parameters: Vector) -> Iterator[nn.Module]:

@@ -1,7 +1,7 @@
 """Adds up a batch's backward passes where the caller wants them, while `grad` behaves as in PyTorch."""
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from typing import Any
 
 import torch
@@ -37,6 +37,20 @@ def backward_into(
     for total, values in [(total, _copy_for(total, weight.grad)) for weight, total in totals]:
         if values is not total:
             total.copy_(values)
+
+
+@contextmanager
+def marking_idle(weights: Sequence[Tensor], totals: Sequence[Tensor]) -> Iterator[None]:
+    """Fill the total of each weight whose `grad` would still be None with negative zeros."""
+    watched = {weight: total for weight, total in zip(weights, totals, strict=False) if weight.requires_grad}
+    reached = set[Tensor]()
+    with ExitStack() as hooks:
+        for weight in watched:
+            hooks.enter_context(weight.register_post_accumulate_grad_hook(reached.add))  # type: ignore[no-untyped-call]
+        yield
+    for weight, total in watched.items():
+        if weight not in reached and not total.any():
+            total.fill_(-0.0)
 
 
 def _copy_for(total: Tensor, grad: Tensor | None) -> Tensor:
