@@ -24,6 +24,7 @@ WHOLE_SWARM = {
     "'step'",
     "'byte'",
     "'model'",
+    "'line'",
     "'slice'",
     "'inputs'",
     "'exchange'",

@@ -55,6 +55,10 @@ class Pace:
     def last(self, name: str) -> float:
         return self._samples.get(name, (0.0,))[-1]
 
+    def worst(self, name: str) -> float:
+        """Only for samples that have had their witnesses, since one of them sets this."""
+        return max(self._samples.get(name, (0.0,)))
+
     def typical(self, name: str, guess: float, fewest_samples: int = 1) -> float:
         samples = self._samples.get(name, ())
         if len(samples) < fewest_samples:

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable
-from math import ceil
+from math import ceil, inf
 from statistics import median_low
 
 from swarmgrad.protocol.pace import Pace
@@ -16,6 +16,8 @@ EXCHANGE_WAITS = 8
 TELLING_TRIES, RELAYED_TRIES = 3, 2
 RELAYED_BYTES = 1_000_000
 """Relays carry a smaller vector without holding anybody up."""
+LINE_OVERRUNS = 3
+"""A thin downlink brings a step about so many times as late as its usual part."""
 NOTICED_SECONDS = 0.05
 """No job is stated to take less."""
 STATED_MARGIN = 1.25
@@ -74,6 +76,8 @@ class Timing:
     def record_lateness(self, seconds: float, attempt: Try) -> None:
         """My model has reached a try's step so long after the try opened."""
         self.pace.record("model", seconds)
+        # My line is to blame only if parts have usually come later than their sources had promised.
+        self.pace.record("line", min(seconds, LINE_OVERRUNS * self.pace.typical("overrun", 0)))
         self._job_batches = _most_batches(attempt)
         self._restate()
 
@@ -82,13 +86,26 @@ class Timing:
         self._is_relayed.append(are_few)
         self._restate()
 
+    @property
+    def _lateness(self) -> float:
+        """How long my crew waits for my model and my line in a try, beyond what no step would notice.
+
+        One late model may be chance, unless it is a whole exchange late, or my line is to blame. A thin line
+        is on time whenever something else holds up a step, so its worst time counts. It also delays inputs.
+        """
+        pace = self.pace
+        unnoticed = max(self.for_answer, pace.typical("exchange", 0) / 4)
+        usual = pace.typical("model", 0, TELLING_TRIES) - min(self.wait / 2, 2 * unnoticed)
+        latest = pace.last("model") - max(2 * unnoticed, pace.typical("exchange", inf))
+        return max(0, usual, latest, 2 * (pace.worst("line") - unnoticed))
+
     def _restate(self) -> None:
         """My crew also waits for my download of the last step, and for relays. My time must cover both."""
         if not self._batch_seconds:
             return
         # One slow job may be chance. Two in a row count at once, before they cost me further misses.
         computing = max(median_low(self._batch_seconds), min(list(self._batch_seconds)[-2:]))
-        lateness = max(0, self.pace.typical("model", 0, TELLING_TRIES) - self.wait / 2)
+        lateness = self._lateness
         lateness += self.wait * (all(self._is_relayed) and self._vector_bytes > RELAYED_BYTES)
         # Differences that no step would notice must not keep a member out of the crews.
         needed_ms = 1000 * max(computing + lateness / self._job_batches, NOTICED_SECONDS / self._job_batches)
