@@ -6,7 +6,7 @@
 
 **Cause.** A leaver asks only its links for receipts. Without a seat it punches no links, and relays carry nothing for it.
 
-**Fix.** A relay now passes on a letter of up to 320 bytes for a member without a seat, within that member's usual budget. If its links leave shards unheld for two seconds, a leaver asks eight members behind NAT through relays, and replaces each that has shown nothing new for four seconds. An archive that leaves finds another in the same way. Leavers with an open port had the same fault, since members behind NAT stop dialling them.
+**Fix.** A relay now passes on a letter of up to 320 bytes for a member without a seat, within that member's usual budget. If its links leave shards unheld for two seconds, a leaver asks eight members behind NAT through relays, and replaces each that has shown nothing new for four seconds. An archive that leaves finds another in the same way.
 
 The first version still failed where the holder was the only source of the data. Its batches had used up the bytes that the relay passes on for it, so its receipts were dropped. Blobs of that size now count only as letters.
 

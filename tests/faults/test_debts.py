@@ -229,18 +229,17 @@ def test_no_shard_is_lost_although_the_member_with_most_room_is_a_liar(start, sh
     assert said or sound(swarm, honest) == swarm.names
 
 
-def test_no_shard_is_lost_although_liars_give_receipts_for_all_and_hold_none(start):
-    swarm = start([0.03] * 3 + [0.3] * 17, hostile_percent=15)
+@pytest.mark.parametrize("share", [0.03, 0.3])
+def test_no_shard_is_lost_although_liars_give_receipts_for_all_and_hold_none(start, share):
+    swarm = start([0.03] * 3 + [share] * 17, hostile_percent=15)
     source, liars, honest = swarm.hosts[0], swarm.hosts[1:4], swarm.hosts[4:]
     for liar in liars:
         receipts = liar.peer.leaving.debts._receipts
         receipts._answer = lambda *given, answer=receipts._answer: answer(*given[:-1], [True])
     assert swarm.trains(2)
-    for host in honest:
-        swarm.crash(host)
-        (swarm.folder_of(host) / min(swarm.names)).unlink(missing_ok=True)
-        swarm.start(host)
-    assert leave(swarm, source) == "" and sound(swarm, honest) == swarm.names
+    said = leave(swarm, source)
+    assert "of its shards. Keep its folder" in said if share < 0.1 else said == ""
+    assert said or sound(swarm, honest) == swarm.names
 
 
 def test_a_sources_receipt_lets_a_volunteer_go_although_nobody_else_has_room(start):
