@@ -33,6 +33,7 @@ Every member of a crew computes the same job, and a result counts once enough of
 | [Inexact checks](inexact-checks.md) | Why do tasks that are not exact run in float64? | in part |
 | [Computing once](computing-once.md) | Why does one wrong result only suspend a member? | in part |
 | [The ladder of convictions](convictions.md) | How can the third wrong result ban a liar, and never a faulty machine? | yes |
+| [A second reading of revision 2](reading-revision-2.md) | Does each new rule keep the promises, and leave revision 1 as it was? | yes |
 | [Pieces and roots](roots.md) | How can a gradient have one hash for any number of columns? | in part |
 | [Slices and radii](slices.md) | How little can format 7 cut from true gradients, and still bound a forged step? | yes |
 | [Old attacks on the new rules](old-attacks.md) | Which rule of format 7 answers each earlier attack, and which test shows it? | yes |

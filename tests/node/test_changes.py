@@ -56,7 +56,8 @@ DERIVED = {
     "": "format revision checkpoint founders",
     "calibration.": "initial_digest",
     "origin.": """
-        run_id step ancestors banned former newcomers counted invited admitted credit convictions data_since
+        run_id step ancestors banned former newcomers counted invited admitted credit convictions
+        amends data_since
     """,
     "origin.place.": "next returned left_out first_left_out remainder",
 }

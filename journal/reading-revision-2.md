@@ -1,0 +1,23 @@
+# A second reading of revision 2
+
+Each change of a rule was read by somebody other than its author, with these questions. Is it behind the revision? Are revision 1's bytes and messages the same? Does it survive the change of revision in mid-run, a snapshot and a successor? Do the arguments of [the specification](../docs/specification.md#why-the-promises-hold) still hold, and is its text true?
+
+## Checks of the whole
+
+- **Revision 1's bytes.** Release 0.5.0 made 19,083 blocks on the rules' bench, with 7 to 130 members, every attack there, sleepers, slow members and a faulty machine. The new code replayed them all to the same seals.
+- **The change in mid-run.** `tests/protocol/test_upgrading.py` goes over under attack, reads each state back from its bytes, and then founds a successor.
+- **Real peers.** Fourteen peers of 0.5.0 upgraded one at a time while they trained, half by a kill and half by a stop. One liar never upgraded, and one honest machine was faulty. Every step had one hash, nobody was banned, and `verify` found no fault.
+
+## The changes
+
+| Change | What the reading found |
+|---|---|
+| [Full steps from few crews](short-steps.md) | Sound. It depends only on the run file and the state, and a job's bitmap still fits |
+| [Guests in the ring](guests-in-the-ring.md) | Sound. To keep the old ring after a dear seed is a choice between two rings whose odds are both paid. It moved a line that a broken build edits, and a quick test now notices that |
+| Silent voters lead last | Sound. At most f are moved, which the number of closing leaders already allows for |
+| Idle weights and signed buffers | Sound. Marks change only the roots of runs with a new field, and the optimizer goes by the step's own record |
+| [The ladder of convictions](convictions.md) | The reader wrote this one. Its author's attempts to break it are in that entry |
+
+## The odds, counted in another way
+
+We shuffled rings of 60 to 400 members 78,000 times, with an allowance of 5% so that captures can be seen. Up to 69% of the members were guests, and none, some or all of the hostile were among those. A search of our own walked from each hostile member, and agreed with `Ring.is_enough` on every order. The hostile captured 0.3% to 2.3% of the rings, and the fewest when they were guests. An exact count with fractions showed that no ring spends over 99.1% of its allowance, and that 200,000 calls spend 0.0998%.
