@@ -110,6 +110,7 @@ class Host:
     sent_bytes: float = 0
     headers_until: float = 0
     """When the last message without a blob will have left."""
+    broadcasts_until: float = 0
     downloads_until: float = 0
     """When the last blob that has reached its downlink will have passed that."""
 

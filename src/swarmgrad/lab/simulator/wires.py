@@ -22,6 +22,11 @@ PUNCH_SECONDS = 2.0
 """Two dials that begin within this time of each other can meet."""
 FLOW_SECONDS, GAUGE_SECONDS = 1.0, 3.0
 """A blob's receiver hears of its speed after so long, and its sender's gauge finds the rate after so long."""
+BROADCAST_LINKS, COPIES_PER_SECOND, BACKLOG_SECONDS = 150, 10_000, 4.0
+"""A message to more links is dropped while its sender is that far behind. Only floods come near this.
+
+Otherwise one attacker with a thousand links would send 400,000 messages a second, which no real peer can.
+"""
 CONTACTS = 3
 PROBER = PeerId(-1 << 32)
 
@@ -228,6 +233,8 @@ class Wires:
             self._dial(host, other, REDIAL_SECONDS)
 
     def send(self, host: Host, send: fx.Send) -> None:
+        if len(send.to) > BROADCAST_LINKS and not self._has_time_for(host, len(send.to)):
+            return
         size = len(encode(send.message))
         for peer in send.to:
             other = self._host_of(host, peer)
@@ -244,6 +251,12 @@ class Wires:
                 self._transmit(host, other.number, serial, send, host.headers_until - self._clock.now)
             else:
                 self._transmit(host, other.number, serial, send)
+
+    def _has_time_for(self, host: Host, copies: int) -> bool:
+        start = max(host.broadcasts_until, self._clock.now)
+        if has_time := start < self._clock.now + BACKLOG_SECONDS:
+            host.broadcasts_until = start + copies / COPIES_PER_SECOND
+        return has_time
 
     def _enqueue(self, host: Host, upload: Upload) -> None:
         """It waits for the blob that is being sent, unless it is of a step and that one is not."""
