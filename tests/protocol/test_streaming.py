@@ -177,9 +177,8 @@ def test_the_wait_for_a_source_that_returns_is_not_taken_for_the_time_of_a_batch
     assert 0.2 <= max(times) < 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/outage-spends-the-odds.md")
 def test_nor_is_the_wait_in_the_first_tries_of_an_outage(streaming, monkeypatch):
-    """A member that has yet to ask all its links cannot tell an outage from a slow line."""
+    """A member that has yet to ask all its links goes by its sources to tell an outage from a slow line."""
     swarm, times = streaming([Profile(0.2, delay_seconds=0.1) for _ in range(30)], 4000, room=100_000), [0]
     swarm.reaches(4)
     monkeypatch.setattr(Timing, "record_batch", lambda _, seconds: times.append(seconds))

@@ -2,6 +2,7 @@
 
 import pytest
 
+from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import calls, workers
 
 from .bench import Bench
@@ -170,3 +171,12 @@ def test_an_outage_of_any_kind_spends_no_odds(phase):
     state_times(bench, dict.fromkeys(range(60), 1000))
     bench.calm_step()
     assert (bench.current.ring.members, bench.state.rings.odds_left) == (ring.members, left)
+
+
+def test_a_restarted_peer_keeps_its_stated_time():
+    swarm, stated = WatchedSwarm(7, gradient=1), set()
+    swarm.advance(2)
+    swarm.observers.append(lambda *_: stated.add(swarm.checker.view.state.roll.profiles[3].batch_ms))
+    swarm.restart(swarm.hosts)
+    swarm.advance(4)
+    assert stated and 0 not in stated

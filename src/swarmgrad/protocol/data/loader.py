@@ -252,9 +252,11 @@ class Loader:
         return [place for load in loads for place, name in enumerate(load.names) if name in load.lacking]
 
     def is_unobtainable(self, scope: Scope) -> bool:
-        """Whether I have asked all my links for one of them in vain."""
-        loads = (load for load in self._loads if load.scope is scope)
-        return any(self._fetcher.sweeps(name) for load in loads for name in load.lacking)
+        """Whether I have asked all my links for one of them in vain, or some while the sources are down."""
+        names = [name for load in self._loads if load.scope is scope for name in load.lacking]
+        is_outage = bool(sources := self._ctx.view.rules.sources) and self._ctx.down.issuperset(sources)
+        fetcher = self._fetcher
+        return any(fetcher.sweeps(name) or (is_outage and fetcher.is_refused(name)) for name in names)
 
     def _dataset_with(self, part: merkle.Part | None) -> Dataset | None:
         """Of any version of the run, since a trial may need earlier data."""

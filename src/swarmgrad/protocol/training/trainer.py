@@ -3,7 +3,7 @@
 from math import inf
 
 from swarmgrad.crypto.hashing import Blob
-from swarmgrad.protocol.core import Core
+from swarmgrad.protocol.core import NOBODY, Core
 from swarmgrad.protocol.core_jobs import ModelState
 from swarmgrad.protocol.net.early import Early
 from swarmgrad.protocol.petitions import UNSIGNED, Petition
@@ -47,7 +47,13 @@ class Trainer:
     @property
     def batch_ms(self) -> int:
         """What my profile should state. It is 0 while I cannot train."""
-        return self._timing.batch_ms if self._computes and not self._is_unable else 0
+        return self._last_ms if self._computes and not self._is_unable else 0
+
+    @property
+    def _last_ms(self) -> int:
+        """A restart keeps the ledger's time. Otherwise a power cut would cost everybody two announcements."""
+        ctx, timed = self._ctx, self._timing.batch_ms
+        return timed if timed or ctx.me == NOBODY else ctx.view.state.roll.profiles[ctx.me].batch_ms
 
     @property
     def _computes(self) -> bool:
@@ -68,7 +74,7 @@ class Trainer:
     def follow(self, view: View, model: ModelState | None) -> None:
         """Call this after each block and each applied step, unless my ledger is still catching up."""
         ctx, training = self._ctx, view.state.training
-        self._view, self._timing.setbacks = view, training.setbacks
+        self._view, self._timing.setbacks, self._timing.batch_ms = view, training.setbacks, self._last_ms
         self._model = None
         if model and model.step == training.step:
             checkpoint = model.checkpoint if steps.checkpoint_is_due(view.run, model.step) else None
