@@ -207,7 +207,7 @@ These record what was found in the code of their day, so their lists of open poi
 | Before the design | [Starting point](starting-point.md) |
 | The promises, checked in each format | [Independent check](independent-check.md) |
 | Release 0.6.0 | [The last result of each case](case-results.md), [What the fixes cost](cost-of-the-fixes.md) |
-| Format 7 | [Where the time goes](where-the-time-goes.md), [Missed aims](missed-aims.md), [More figures](more-figures.md), [Review of the quick rules](review-of-the-quick-rules.md), [The fault tests of format 7](fault-tests-of-format-7.md), [Where the time of home-attacked goes](headline-time.md) |
+| Format 7 | [Where the time goes](where-the-time-goes.md), [The hard cases among 1,000 real peers](hard-cases-at-scale.md), [Missed aims](missed-aims.md), [More figures](more-figures.md), [Review of the quick rules](review-of-the-quick-rules.md), [The fault tests of format 7](fault-tests-of-format-7.md), [Where the time of home-attacked goes](headline-time.md) |
 | Speed of earlier formats | [The results of format 6](results-of-format-6.md), [1,800 peers in format 6](collective.md), [Earlier speeds](earlier-speeds.md), [Baseline](baseline.md), [Scaling figures](scaling-figures.md), [The wide-area benchmark](wide-area.md), [Processor time](processor-time.md), [Message path](message-path.md), [BLS costs](bls-costs.md) |
 | Mechanisms and sleeping members in format 6 | [Mechanisms](mechanisms.md), [Days and nights](nights.md) |
 | Models of cost | [Cost model](cost-model.md), [What the simulator charges for](simulated-costs.md) |
