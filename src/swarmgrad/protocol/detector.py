@@ -16,6 +16,8 @@ class FailureDetector:
         self._silence: dict[tuple[PeerId, str], int] = {}
         self.owing: Collection[PeerId] = ()
         """Those that still owed me slices as the last try ended, which can come before any timeout."""
+        self.misleading: set[PeerId] = set()
+        """The members that have ever sent me a part with a wrong root."""
 
     def timed_out(self, peer: PeerId, request: str) -> None:
         self._silence[peer, request] = min(self.silence(peer, request) + TIMEOUT_POINTS, MOST_POINTS)

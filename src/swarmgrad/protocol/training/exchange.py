@@ -66,21 +66,23 @@ class Exchange:
         return is_open and planned.is_within_reach(member, part.column, extra_waits)
 
     def _is_for(self, member: PeerId, part: Part) -> bool:
-        """Only its maker passes on a part whose root may still turn out to be a lie."""
-        stage, planned = self._stage, self.columns
-        source = self._unconfirmed.get(part, stage.ctx.me)
+        has_asked = self.offers.has_asked(member, part)
+        if not self._may_pass_on(part) or (member in self._makers(part) and not has_asked):
+            return False
         if part.is_slice:
-            is_maker = planned and member in self._makers(part) and not self.offers.has_asked(member, part)
-            return (
-                planned is not None and part.work == planned.tag and not is_maker and source == stage.ctx.me
-            )
-        is_maker = member in stage.attempt.works[part.work].crew and not self.offers.has_asked(member, part)
+            return self.columns is not None and part.work == self.columns.tag
         # A member that asks may have a clock that is a little ahead of mine.
-        return (
-            source == stage.ctx.me
-            and not is_maker
-            and self._has_use_for(member, part, self.offers.has_asked(member, part))
-        )
+        return self._has_use_for(member, part, has_asked)
+
+    def _may_pass_on(self, part: Part) -> bool:
+        """A root may still turn out to be a lie. So each maker can spread only one through me."""
+        ctx = self._stage.ctx
+        source = self._unconfirmed.get(part, ctx.me)
+        return source == ctx.me or (source in self._makers(part) and source not in ctx.detector.misleading)
+
+    def _reject(self, part: Part, source: PeerId) -> None:
+        self._stage.ctx.detector.misleading.add(source)
+        self.intake.give_up(part, source)
 
     def _makers(self, part: Part) -> Sequence[PeerId]:
         if not (part.is_slice and self.columns):
@@ -131,7 +133,7 @@ class Exchange:
                 self.offers.announce([part], stage.wide if is_widened else stage.near)
                 self._compute()
             else:
-                self.intake.give_up(part, sender)
+                self._reject(part, sender)
 
         if not part.is_slice and self.intake.accepts(sender, part):
             if given.signed:
@@ -166,7 +168,7 @@ class Exchange:
                 if isinstance(given, Input) and self._keep(source, given, blob):
                     confirmed += [part] * (source != stage.ctx.me)
                 else:
-                    self.intake.give_up(part, source)
+                    self._reject(part, source)
         if (plan := self._likely_plan()) and not (self.columns and self.columns.plan == plan):
             self._begin(plan)
         self.offers.announce(confirmed, stage.near)
@@ -314,6 +316,8 @@ class Exchange:
                 self._confirm(proof)
             elif source == stage.ctx.me:
                 self.offers.announce([part], stage.wide, at_once=True)
+            else:
+                self.offers.announce([part], stage.near)
 
     def _confirm(self, proof: Proof) -> None:
         if (source := self._unconfirmed.pop(proof.part, None)) is not None:
@@ -322,7 +326,7 @@ class Exchange:
                 self.intake.on_good(source, proof.part)
                 self._keep_slice(proof, blob)
             else:
-                self.intake.give_up(proof.part, source)
+                self._reject(proof.part, source)
 
     def _keep_slice(self, proof: Proof, blob: Blob) -> None:
         """A slice of another size could not be applied, so I must not sign that it is stored."""
@@ -335,8 +339,8 @@ class Exchange:
             return
         stage.held[part] = proof, blob
         stage.ctx.blobs.hold(blob, stage.view.height + 1)
-        stage.send(sorted(self.offers.takers(part) - stage.linked), proof)
         is_mine = stage.ctx.me in proof.slice.signed.signers
+        stage.send(sorted(self.offers.takers(part).difference(stage.linked if is_mine else ())), proof)
         self.offers.announce([part], stage.wide if is_mine else stage.near, at_once=is_mine)
         self._slices += 1
         if self._slices == stage.attempt.columns:
