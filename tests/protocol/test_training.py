@@ -10,6 +10,7 @@ from swarmgrad.protocol.rules import neighbours, workers
 from swarmgrad.protocol.rules.events import Conviction, LeftOut
 from swarmgrad.protocol.training import jobs
 from swarmgrad.protocol.training.columns import Columns
+from swarmgrad.protocol.training.intake import Intake
 from swarmgrad.protocol.types import training_messages as messages
 from swarmgrad.protocol.types.run import Workload
 
@@ -143,6 +144,38 @@ def test_every_liar_is_convicted_and_nobody_else(attacker):
     swarm = warm(20, attacker)
     steps_per_second(swarm)
     assert convicted(swarm) == swarm.hostile
+
+
+def test_slices_reach_everybody_without_their_certificates(monkeypatch):
+    """Some members have a silent partner in the slice's crew, so their mates must pass it on."""
+    swarm = warm(40, NoSlices)
+    monkeypatch.setattr(Columns, "on_share", lambda *_: None)
+    monkeypatch.setattr(Intake, "ask_for", lambda *_: None)
+    monkeypatch.setattr(Columns, "widen", lambda _: None)
+    swarm.run(steps=1, seconds=10)
+    for member in swarm.members:
+        stage = member.trainer._attempt.stage
+        assert (
+            member.me in swarm.hostile or sum(part.is_slice for part in stage.held) == stage.attempt.columns
+        )
+
+
+def test_honest_members_spread_each_liars_wrong_slices_only_once(monkeypatch):
+    """Certificates come late here, so there is time to pass the slices on."""
+    swarm, spread, on_share = Trainers(40, NoCertificates), [], Columns.on_share
+
+    def slowly(columns, *share):
+        columns.scope.after(0.7, lambda: on_share(columns, *share))
+
+    def sends(member, to, message, blob):
+        if blob and blob.digest == bytes(32) and member.me not in swarm.hostile:
+            spread.append(swarm.training.step)
+        return message, blob
+
+    monkeypatch.setattr(Member, "sends", sends)
+    monkeypatch.setattr(Columns, "on_share", slowly)
+    steps_per_second(swarm, 12)
+    assert spread and max(spread) < 6
 
 
 def test_an_order_goes_back_to_a_source_that_it_has_left_for_a_false_promise():

@@ -11,9 +11,6 @@ from swarmgrad.protocol.net.fetch import Fetcher
 from swarmgrad.protocol.types.blocks import StepRecord
 from swarmgrad.protocol.types.run import PeerId
 
-Hint = Callable[[int, bytes], tuple[list[PeerId], float]]
-"""For a column and its slice's digest: who is likely to have it, and how long to wait before asking."""
-
 
 @dataclass
 class _Deposit:
@@ -35,8 +32,8 @@ class AggregateStore:
         deposit = self._deposits.get((step, work.digests))
         return deposit is not None and deposit.saved
 
-    def secure(self, step: int, work: StepRecord, then: Callable[[], None], hint: Hint | None = None) -> None:
-        """Call `then` once every slice is durable. Without a hint, my own disk is the first place to look."""
+    def secure(self, step: int, work: StepRecord, then: Callable[[], None]) -> None:
+        """Call `then` once every slice is durable. My own disk is the first place to look."""
         key, ctx = (step, work.digests), self._ctx
         if known := self._deposits.get(key):
             return then() if known.saved else known.waiting.update({then: None})
@@ -68,14 +65,13 @@ class AggregateStore:
             behind = step <= ctx.view.step
             lacking = [digest for digest in columns if digest not in deposit.blobs]
 
-            usual = self._rare_sources or ()
-
             def ask(digests: list[bytes]) -> None:
                 for digest in digests:
-                    sources, delay = (
-                        hint(columns[digest], digest) if hint and not ctx.blobs.held(digest) else (usual, 0)
-                    )
-                    self._get(digest, sizes, deposit.scope, collect, sources, delay=delay, bulk=behind)
+                    get = partial(self._get, digest, sizes, deposit.scope, collect)
+                    if offer := ctx.blobs.offered.get(digest):
+                        get(offer.sources, delay=max(0, offer.due - ctx.now), patience=offer.patience)
+                    else:
+                        get(self._rare_sources or (), bulk=behind)
 
             def sampled(blob: Blob) -> None:
                 collect(blob)
@@ -86,7 +82,7 @@ class AggregateStore:
             # One slice shows whether anybody has the step.
             return self._get(lacking[0], sizes, deposit.scope, sampled, self._rare_sources, bulk=behind)
 
-        return fetch([]) if hint else deposit.scope.run(ReadBlobs(list(columns)), fetch)
+        return deposit.scope.run(ReadBlobs(list(columns)), fetch)
 
     def forget(self, unwanted: Callable[[int, tuple[bytes, ...]], bool]) -> None:
         for key in [key for key in self._deposits if unwanted(*key)]:

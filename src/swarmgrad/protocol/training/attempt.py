@@ -71,7 +71,7 @@ class Attempt:
         stage = self.stage
         stage.scope.close()
         stage.mark("committed")
-        self._exchange.intake.end()
+        self._exchange.end(has_stepped=has_stepped)
         is_hidden = stage.ctx.me not in stage.view.willing
         stage.timing.record_links(are_few=is_hidden and 2 * len(stage.ctx.links) < len(stage.view.voters) - 1)
         if self._model is None:

@@ -90,6 +90,20 @@ class Exchange:
         proof = self.columns.proofs.get(part.column)
         return proof.slice.signed.signers if proof else self.columns.crew(part.column)
 
+    def end(self, *, has_stepped: bool) -> None:
+        """The step needs only a quorum, so I may have to fetch the rest of its slices by their digests."""
+        ctx, planned = self._stage.ctx, self.columns
+        self.intake.end()
+        step = ctx.view.state.training.last_step
+        ctx.blobs.offered, ctx.blobs.owed = {}, self._stage.neighbours
+        if not (has_stepped and planned and step):
+            return
+        for part, root in zip(planned.slices, step.roots, strict=False):
+            if (held := self._stage.held.get(part)) and held[1].digest == root:
+                ctx.blobs.hold(held[1], ctx.view.height)
+            else:
+                ctx.blobs.offered[root] = self.intake.prospects(part, len(step.roots) - self._slices)
+
     # Inputs
 
     def on_computed(self, work: int, update: Computed) -> None:

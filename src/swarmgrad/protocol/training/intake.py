@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
+from swarmgrad.protocol.blobs import Offered
 from swarmgrad.protocol.detector import TIMEOUT_POINTS
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.types.run import PeerId
@@ -220,6 +221,17 @@ class Intake:
         """Whoever has kept a slice from me must not also hold up my fetch of it, and so my next job."""
         owing = {order.source for part, order in self._orders.items() if part.is_slice}
         self._stage.ctx.detector.owing = owing
+
+    def prospects(self, part: Part, lacking: int) -> Offered:
+        """How I can get this part once the try is over, if I lack so many."""
+        stage, timing, order, due = self._stage, self._stage.timing, self._orders.get(part), 0.0
+        offerers = stage.offered_by.get(part, set()).difference(stage.ctx.detector.owing)
+        if order and not self._penalty(order.source):
+            # A source finishes the part that it is sending, and drops the others.
+            sending = min(self._sources[order.source].part_seconds, timing.wait) + timing.round_trip
+            due = order.due + timing.round_trip if order.due < stage.ctx.now + sending else 0
+        patience = 2 * timing.round_trip + (2 + lacking) * timing.uplink.seconds_for(stage.part_bytes)
+        return Offered(sorted(peer for peer in offerers if not self._penalty(peer)), due, patience)
 
     def on_link(self, peer: PeerId) -> None:
         """What I had ordered from it may be lost, and it will offer everything again."""
