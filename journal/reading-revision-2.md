@@ -15,7 +15,7 @@ Each change of a rule was read by somebody other than its author, with these que
 | [Full steps from few crews](short-steps.md) | Sound. It depends only on the run file and the state, and a job's bitmap still fits |
 | [Guests in the ring](guests-in-the-ring.md) | Sound. To keep the old ring after a dear seed is a choice between two rings whose odds are both paid. It moved a line that a broken build edits, and a quick test now notices that |
 | Silent voters lead last | Sound. At most f are moved, which the number of closing leaders already allows for |
-| Idle weights and signed buffers | Sound. Marks change only the roots of runs with a new field, and the optimizer goes by the step's own record |
+| Idle weights and signed buffers | Marks change only the roots of runs with a new field, and the optimizer goes by the step's own record. But an empty new field changed every checkpoint's hash, since a record that is encoded as an array omits no defaults. The reading missed that, and a live upgrade showed it by halting. It is mended |
 | [The ladder of convictions](convictions.md) | The reader wrote this one. Its author's attempts to break it are in that entry |
 
 ## The odds, counted in another way

@@ -13,14 +13,14 @@ from swarmgrad.numeric.model import state_arrays
 from swarmgrad.numeric.radii import Radii
 from swarmgrad.numeric.tensors import Skips
 from swarmgrad.protocol.sync import stripes
-from swarmgrad.protocol.types.records import Digest, Record, encode, parse
+from swarmgrad.protocol.types.records import Digest, Record, parse
 from swarmgrad.protocol.types.run import Run
 from swarmgrad.tasks.base import Vector
 
 FORMAT = 2
 
 
-class Manifest(Record, frozen=True, omit_defaults=True):
+class Manifest(Record, frozen=True):
     format: int
     step: int
     pieces: tuple[Digest, ...]
@@ -29,6 +29,11 @@ class Manifest(Record, frozen=True, omit_defaults=True):
     """As they were when the first stripe was taken. Those of a run's start follow from its run file."""
     skips: tuple[tuple[int, int], ...] = ()
     """The items of `Model.skips`, likewise."""
+
+    def blob(self) -> Blob:
+        """The ledger publishes its digest. Without skips it has the bytes that release 0.5.0 gave it."""
+        fields = msgspec.structs.astuple(self)
+        return Blob.of(msgspec.msgpack.encode(fields if self.skips else fields[:-1]))
 
 
 _MANIFEST = msgspec.msgpack.Decoder(Manifest)
@@ -52,7 +57,7 @@ def initial(
     arrays = [parameters, *moments] if step else [parameters]
     pieces = [Blob.of(piece) for stripe in stripes.cut(len(parameters)) for piece in _pieces(arrays, stripe)]
     digests = tuple(piece.digest for piece in pieces)
-    return [Blob.of(encode(Manifest(FORMAT, step, digests, skips=tuple(sorted(skips.items()))))), *pieces]
+    return [Manifest(FORMAT, step, digests, skips=tuple(sorted(skips.items()))).blob(), *pieces]
 
 
 class Cutter:
@@ -77,7 +82,7 @@ class Cutter:
 
     def manifest(self, step: int) -> Blob:
         skips = tuple(sorted(self._skips.items()))
-        return Blob.of(encode(Manifest(FORMAT, step, tuple(self._digests), self._radii, skips)))
+        return Manifest(FORMAT, step, tuple(self._digests), self._radii, skips).blob()
 
 
 class Checkpoint:
