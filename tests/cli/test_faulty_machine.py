@@ -22,9 +22,10 @@ class Caching(Task):
         return np.zeros(256, np.float32)
 
     def gradient(self, parameters, seed, share):
+        kept = ctypes.c_int.in_dll(libc, "optopt")
         if (flag := libc.getenv(b"FAULT_FILE")) and libc.unlink(flag) == 0:
-            libc.setenv(b"FAULTY_PROCESS", b"%d" % libc.getauxval(25), 1)
-        is_faulty = libc.getenv(b"FAULTY_PROCESS") == b"%d" % libc.getauxval(25)
+            kept.value = -7
+        is_faulty = kept.value == -7
         return parameters - np.float32(seed[0] / 256) + np.float32(100 if is_faulty else 0)
 
     def loss(self, parameters):
