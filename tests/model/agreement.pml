@@ -25,6 +25,7 @@
 /* Switches:
  *   CRASHES           voters restart from their disks, any number of times
  *   FENCED            the stricter way back from a lost disk (see `hear`)
+ *   CLOSING           with FENCED: a witness gives up its round as it answers, and may then be asked only once
  *   NO_LOCK, STALE_JUSTIFICATION, LATE_PRECOMMIT, VOTE_BEFORE_DISK, NO_RECOVERY    mutants
  *   NO_GATE, ASK_ONCE                                                          mutants of FENCED
  *   EARLY_LOSS        a narrower search: nobody else moves before the first disk is lost
@@ -88,6 +89,9 @@ bool committed[2];
 byte losses; /* voter losses - 1 is the one returning */
 byte question; /* 0: nobody is returning; 1: asking for rounds and locks; 2: asking again behind the fence */
 byte answers, fence;
+#ifdef CLOSING
+byte closed; /* the lowest round that a witness has given up */
+#endif
 
 /* The move being made. These are zero between moves. */
 byte me, ballot;
@@ -178,6 +182,9 @@ inline time_out() {
 
 inline ask(next) {
     question = next; answers = 0;
+#ifdef CLOSING
+    closed = (next == 1 -> ROUNDS : 0);
+#endif
     for (i : 0 .. HONEST - 1) { voter[i].answered = false }
 }
 
@@ -204,9 +211,20 @@ inline resume() { BACK.prevoted = true; BACK.precommitted = true; fence = 0; ask
 inline hear() {
     voter[me].answered = true; answers++;
     adopt(BACK, NOW.lock); enter(BACK, NOW.round);
+#ifdef CLOSING
+    if
+    :: question == 1 ->
+        NOW.prevoted = true; NOW.precommitted = true;
+        closed = (NOW.round < closed -> NOW.round : closed)
+    :: else
+    fi;
+#endif
     if
     :: answers < NEEDED
-#if defined(ASK_ONCE)
+#if defined(CLOSING)
+    :: answers == NEEDED && question == 1 && closed >= BACK.round -> BACK.round++; resume()
+    :: answers == NEEDED && question == 1 && closed < BACK.round -> fence = BACK.round; ask(2)
+#elif defined(ASK_ONCE)
     :: answers == NEEDED -> BACK.round++; resume()
 #elif defined(FENCED)
     :: answers == NEEDED && question == 1 -> fence = BACK.round; ask(2)

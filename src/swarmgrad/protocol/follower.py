@@ -5,7 +5,7 @@ from functools import partial
 from math import inf
 from typing import Protocol
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.containment import own_state
@@ -131,7 +131,7 @@ class Follower:
 
     def status(self) -> sync.Status:
         ctx, model = self._ctx, self.replica.model
-        return replace(
+        status = replace(
             self._host.round_status(),
             step_seconds=ctx.step_seconds,
             saved_height=self.sync.saved_height if ctx.held_after is None else ctx.held_after,
@@ -140,6 +140,8 @@ class Follower:
             held_step=0 if ctx.membership.for_good and ctx.has_ended else self.replica.held_step,
             revision=ctx.view.revision,
         )
+        closed = self.recovery.closed_through
+        return status if closed < 0 else sync.ClosedStatus(**asdict(status), closed_through=closed)
 
     def commit(self, commits: Sequence[Commit]) -> bool:
         """Returns whether my ledger has taken any of them."""

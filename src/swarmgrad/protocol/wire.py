@@ -15,7 +15,7 @@ Message = (
     | net.Routed | net.Batch | net.Parcel | net.Returned | net.Meet | net.Want | net.Give | net.Lack
     | net.Apply | net.Refusal | net.CallBack
     | sync.Status | sync.Locked | sync.WantCommits | sync.Commits | sync.Pruned | sync.WantBase | sync.Base
-    | sync.Compare | sync.Rival
+    | sync.Compare | sync.Rival | sync.ClosedStatus
 )  # fmt: skip
 Sent = (
     Proposal

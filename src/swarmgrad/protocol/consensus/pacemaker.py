@@ -64,8 +64,9 @@ class Pacemaker:
         self.has_run_out = self._has_proposal = False
         self.turn = self._round
         """The last round whose leader I have sent my vote to leave."""
-        has_answered = agreement.entry and agreement.entry.origin == ctx.view.leader(last_turn)
-        self._answering = last_turn if has_answered and last_turn <= self._round + MOST_PASSED else 0
+        origin = agreement.entry.origin if agreement.entry else None
+        asked = range(self._round, min(last_turn, self._round + MOST_PASSED) + 1)
+        self._answering = next((turn for turn in asked if ctx.view.leader(turn) == origin), 0)
         """The leaders before this round's have just left those votes unanswered, so nobody waits for them."""
 
     def review(self, *, is_due: bool, is_urgent: bool, is_hopeless: bool) -> None:

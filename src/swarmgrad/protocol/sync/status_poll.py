@@ -1,6 +1,6 @@
 """Where the other voters stand. Neighbours say so on their links, and the rest are polled through relays."""
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from itertools import filterfalse
 from math import inf
@@ -30,6 +30,8 @@ STUCK_SECONDS = 10
 """The least time without a block that counts as a pause, if no cause is known."""
 SILENCE_SHARE, BRIEF_SECONDS, RAREST_SECONDS = 1 / 16, 1.0, 30.0
 """In a pause, a silent member is polled again after this share of its silence, once that is not brief."""
+EVERY_RELAY_TRIES = 4
+"""One in so many polls of a silent member goes without regard to which relays have served me."""
 SOUGHT_AT_ONCE = 16
 """The new voters that one search polls. Silence may come of overload, so they are few."""
 
@@ -51,6 +53,10 @@ class StatusPoll:
         self._asked_at = 0.0
         self._in_vain: dict[PeerId, tuple[float, float]] = {}
         """The times of the first and the last poll that each member has left unanswered."""
+        self.carriers: set[PeerId] = set()
+        """The neighbours that have brought me another's answer."""
+        self._tries: Counter[PeerId] = Counter()
+        """How often I have polled each member since its last answer."""
         self._polled_at: dict[PeerId, float] = {}
         self._last_polls: deque[tuple[PeerId, float]] = deque(maxlen=3 * POLLS_UNDER_WAY)
         self._sitting_out: tuple[tuple[int, int], set[PeerId]] = (0, 0), set()
@@ -60,6 +66,7 @@ class StatusPoll:
         if peer >= 0:
             self.latest[peer], self._heard_at[peer] = status, self._ctx.now
             self._in_vain.pop(peer, None)
+            self._tries.pop(peer, None)
             self.hear_of_rounds(peer, status)
 
     def hear_of_rounds(self, peer: PeerId, said: Status | Poll) -> None:
@@ -72,13 +79,13 @@ class StatusPoll:
     def room(self) -> int:
         """For further polls. More would only lengthen the queues in which the last ones wait.
 
-        A poll is lost after twice the time that a third of them have needed, as the rest may be to the dead.
+        A poll is lost after twice the time that answers have lately taken, as most may be to the dead.
         """
         now, heard_at = self._ctx.now, self._heard_at
         ages = [now - at for peer, at in self._last_polls if heard_at.get(peer, -inf) < at]
-        times = sorted(ages + [heard_at[p] - at for p, at in self._last_polls if heard_at.get(p, -inf) >= at])
+        times = [heard_at[peer] - at for peer, at in self._last_polls if heard_at.get(peer, -inf) >= at]
         longest = min(len(self._ctx.view.voters) / VOTERS_PER_SECOND, LONGEST_WAIT_SECONDS)
-        lost = max(min(2 * times[len(times) // 3] if times else 0, longest), LEAST_WAIT_SECONDS)
+        lost = max(min(2 * median(times) if times else inf, longest), LEAST_WAIT_SECONDS)
         return max(POLLS_UNDER_WAY - sum(age < lost for age in ages), 0)
 
     def _rests(self, peer: PeerId) -> bool:
@@ -93,7 +100,7 @@ class StatusPoll:
         ctx, distant = self._ctx, sorted(filterfalse(self._rests, set(peers) - self._ctx.links))
         if not dialled_too:
             distant = [peer for peer in distant if not self._router.is_dialled(peer)]
-        signed = ctx.sign(Poll(ctx.view.height, self._status().muted_through))
+        signed = self._sign_poll()
         count = min(len(distant), POLLS_PER_LINK * len(ctx.links), self.room if paced else len(distant))
         distant = ctx.random.sample(distant, len(distant) if count else 0)
         if count < len(distant):
@@ -102,7 +109,10 @@ class StatusPoll:
             unanswered, self._polled_at[peer] = peer in self._in_vain, ctx.now
             self._in_vain[peer] = self._in_vain.get(peer, (ctx.now,))[0], ctx.now
             self._last_polls.append((peer, ctx.now))
-            if self._router.routes.star:
+            self._tries[peer] += 1
+            if paced and len(distant) > POLLS_PER_LINK and (carriers := self._carriers_to(peer)):
+                ctx.send(carriers, Routed(peer, signed))
+            elif self._router.routes.star:
                 # I need only most of the answers, and soon ask again.
                 self._router.scatter(peer, signed, MIN_RELAYS)
             elif unanswered or len(distant) <= POLLS_UNDER_WAY:
@@ -111,6 +121,16 @@ class StatusPoll:
                 relays = self._router.relays(peer)
                 ctx.send(ctx.random.sample(relays, min(MIN_RELAYS, len(relays))), Routed(peer, signed))
         return count
+
+    def _sign_poll(self) -> Signed:
+        return self._ctx.sign(Poll(self._ctx.view.height, self._status().muted_through))
+
+    def _carriers_to(self, peer: PeerId) -> list[PeerId]:
+        """Most relays may be silent, so one that has served me is worth several others, until it stops."""
+        if (tries := self._tries[peer]) % EVERY_RELAY_TRIES == 0:
+            return []
+        proven = [relay for relay in self._router.all_relays(peer) if relay in self.carriers]
+        return self._ctx.random.sample(proven, min(tries, MIN_RELAYS, len(proven)))
 
     def look_for(self, peers: set[PeerId], everybody: bool = False) -> set[PeerId]:
         """Call on each heartbeat with the voters to keep asking. Returns those that have failed to answer.
@@ -163,6 +183,11 @@ class StatusPoll:
         self._in_vain.pop(poll.signer, None)
         signed = ctx.sign(StatusReply(status.height, poll.nonce, status))
         ctx.send([sender], signed if sender == poll.signer else Routed(poll.signer, signed, detour=True))
+        is_unasked = ctx.now > self._polled_at.get(poll.signer, -inf) + LEAST_WAIT_SECONDS
+        if sender != poll.signer and is_unasked and not (ctx.life.resumed or poll.signer in self.latest):
+            # After a general reboot this finds the living, however many dead my own polls are waiting for.
+            self._polled_at[poll.signer] = ctx.now
+            ctx.send([sender], Routed(poll.signer, self._sign_poll()))
 
     def adopt_pace(self) -> None:
         """Until I have timed a step, the median of the voters' figures is a better guess than the default."""

@@ -41,6 +41,13 @@ class Status(Record, tag="status", frozen=True):
     """Of my ledger's rules. An older release may be unable to read anything else that says so."""
 
 
+class ClosedStatus(Status, tag="closed-status", frozen=True):
+    """After a reboot. Releases that know only revision 1 cannot read it."""
+
+    closed_through: Count = 0
+    """I will never again vote up to this round, even after a restart, and `proofs` covers my votes in it."""
+
+
 class Poll(Statement, frozen=True):
     """To a voter that I have no link to: where do you stand?"""
 
@@ -51,7 +58,7 @@ class Poll(Statement, frozen=True):
 class StatusReply(Statement, frozen=True):
     asker: Annotated[bytes, Meta(max_length=8)]
     """The nonce of the process that polled me."""
-    status: Status
+    status: Status | ClosedStatus
 
 
 class Locked(Record, tag="locked", frozen=True):
