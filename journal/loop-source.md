@@ -26,7 +26,7 @@ Moves are now compared at the loop's own rate, if that is within the 0.1% to whi
 
 Two of the 19 are plain: one with an LSTM, and one with a noise schedule outside its model.
 
-Of [the earlier twenty](sound_scripts.py), 18 are still founded. One stops early and loads its best weights, and one has spectral norm. Both are now meant to be refused. The four that cannot be exact are all plain now.
+Of [the earlier twenty](sound_scripts.py), 18 are still founded. One stops early and loads its best weights, and one has spectral norm. Both were then meant to be refused, and [spectral norm no longer is](bugs/spectral-norm-lags.md). The four that cannot be exact are all plain now.
 
 An `init` of these small scripts took 19 to 32 s on a shared machine. We did not time the new checks by themselves.
 
@@ -38,8 +38,8 @@ An `init` of these small scripts took 19 to 32 s on a shared machine. We did not
 ## What it cannot see
 
 - A write that a library makes for the loop, unless the call is a known one such as `load_state_dict`, and an object that comes back from a library's call.
-- A change to a gradient that begins after the tested steps. Sound loops clear and scale gradients too.
-- A part that is put in evaluation mode after the tested steps, and a late stop by an exception. Sound loops switch modes and raise errors too.
+- A late change of a gradient or a mode whose count has another name where it is tested, as in a helper's own argument. [Others are found](bugs/loop-reading-misses-late-terms.md).
+- A stop at a number of steps that comes before the end of the task's `epochs`, and after the tested steps.
 - A term of the loss that begins at a late place within an epoch, or that only rare rows have.
 - A script that saves another model than the one that it trains, such as a separate average without `average_decay`.
 - The steps after an error in the loop, if the test had cut an evaluation short to save time. The error may be the test's own, so `init` says that its time was up.

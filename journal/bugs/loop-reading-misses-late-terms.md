@@ -8,6 +8,6 @@
 
 **Fix.** A count of steps that is tested by `==` is found too, and so is a limit above a `backward()`. The reading follows a name back only as far as an assignment that always replaces it. An `exit` that reports success is a stop. The cost is that a harmless term behind such a test is refused too.
 
-**Open.** A part that the loop puts in evaluation mode after the tested steps is missed, and so is a late stop by an exception. Sound loops do both, to evaluate and to report errors. No fix was tried. `test_a_late_change_of_mode_or_stop_by_an_exception_is_refused` is the strict expected failure.
+A later fix covers a change of a gradient, a switch of a part's mode and a stop by an exception. The first two are refused only under a condition on a count or a result that the optimizer's step does not share. For a mode, the reading follows all switches from one step to the next, and objects only if a part that reads its mode trains in the other one. So an evaluation that calls `train()` afterwards passes. An exception is a stop if it is a quiet built-in one, has "stop" in its name, or is the script's own and caught by name. Any other reports an error.
 
 **Test.** `tests/tasks/test_script_source.py`.

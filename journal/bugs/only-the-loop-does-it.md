@@ -16,4 +16,4 @@
 
 **Limit.** A loop is an arbitrary program, so neither a short test nor a reading can show all that it will do. [The reading](../loop-source.md#what-it-cannot-see) misses a late write that a library makes, for example. `init` says how far it looked.
 
-**Tests.** `test_what_only_the_loop_does_is_refused`, `test_a_loop_that_cuts_its_epochs_short_is_refused` and `test_what_a_loop_does_only_late_in_an_epoch_is_refused` in `tests/tasks/test_script_loop.py`, and `tests/cli/test_init_of_scripts.py`. In `tests/tasks/test_script_source.py`, `test_a_late_change_of_a_gradient_is_refused` is a strict expected failure that shows the limit.
+**Tests.** `test_what_only_the_loop_does_is_refused`, `test_a_loop_that_cuts_its_epochs_short_is_refused` and `test_what_a_loop_does_only_late_in_an_epoch_is_refused` in `tests/tasks/test_script_loop.py`, and `tests/cli/test_init_of_scripts.py`. No expected failure shows the limit.

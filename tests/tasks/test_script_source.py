@@ -191,14 +191,70 @@ def test_what_leaves_the_training_and_the_export_alone_is_accepted(objection, pa
     assert objection(**parts) == ""
 
 
-@pytest.mark.xfail(
-    strict=True, reason="sound loops change gradients too, so only the tested steps can judge that"
+EVALUATING = "if step % 500 == 0:\n    model.eval()\n    error = loss(batch).item()\n"
+
+
+@pytest.mark.parametrize(
+    ("parts", "found"),
+    [
+        (
+            {"late": "model.head.weight.grad.zero_()"},
+            r"`model.head.weight.grad.zero_`, depending on `step == 5000`",
+        ),
+        ({"late": "for p in model.body.parameters(): p.grad = None"}, "changes `p.grad`"),
+        ({"late": "g = model.head.weight.grad.data; g *= 2"}, "changes `g`"),
+        ({"late": "model.head.weight.grad[0] = 0"}, r"grad\[0\]"),
+        ({"late": "model.body.zero_grad()"}, "zero_grad"),
+        ({"late": "model.head.bias.register_hook(torch.neg)"}, "register_hook"),
+        ({"late": "nn.utils.clip_grad_norm_(model.parameters(), 1)"}, "clip_grad_norm_"),
+        ({"within": "model.head.bias.grad.mul_(step < 5000)"}, "depending on `step < 5000`"),
+        ({"within": "if step < 5000: continue\nmodel.head.bias.grad.zero_()"}, "depending on `step < 5000`"),
+        ({"within": "for p in model.parameters():\n    if p.grad.norm() > 9: p.grad.div_(9)"}, "p.grad.div_"),
+        ({"late": "model.drop.eval()"}, r"calls `model.drop.eval\(\)`.*call train\(\) again"),
+        ({"late": "model.train(False)"}, "model.train"),
+        ({"late": "model.apply(lambda part: part.eval())"}, "part.eval"),
+        ({"late": "model.drop.eval()", "within": EVALUATING + "    model.train()"}, "model.drop.eval"),
+        ({"within": EVALUATING}, "depending on `step % 500 == 0`"),
+        ({"within": EVALUATING + "    model.head.train()"}, "model.eval"),
+        ({"before": "model.train(); model.drop.train(step < 5000)"}, "model.drop.train"),
+        ({"before": "if step > 5000: model.drop.eval()\nelse: model.drop.train()"}, "model.drop.eval"),
+        ({"late": "if error < 0.1: raise StopIteration"}, "stop the training early"),
+        ({"within": "if error < 0.1: raise SystemExit"}, "stop the training early"),
+        ({"within": "if error < 0.1: raise EarlyStopping('no progress')"}, "stop the training early"),
+        (
+            {"within": "if error < 0.1: raise Done", "after": "try: pass\nexcept Done: pass"},
+            "stop the training",
+        ),
+    ],
 )
-def test_a_late_change_of_a_gradient_is_refused(objection):
-    assert objection(late="model.head.weight.grad.zero_()")
+def test_a_late_change_of_a_gradient_or_a_mode_and_a_stop_by_an_exception_are_refused(
+    objection, parts, found
+):
+    assert re.search(rf"^line \d+ of reading\.py .*{found}", objection(**parts))
 
 
-@pytest.mark.xfail(strict=True, reason="sound loops switch modes and raise errors too")
-@pytest.mark.parametrize("line", ["model.drop.eval()", "if error < 0.1: raise StopIteration"])
-def test_a_late_change_of_mode_or_stop_by_an_exception_is_refused(objection, line):
-    assert objection(late=line)
+@pytest.mark.parametrize(
+    "parts",
+    [
+        {"within": EVALUATING + "    model.train()"},
+        {"within": EVALUATING + "model.train()"},
+        {"within": EVALUATING + "    model.train(was_training)"},
+        {"within": EVALUATING + "    accelerator.wrap(model).train()"},
+        {"within": EVALUATING + "if step % 500 == 0: model.train()"},
+        {"within": EVALUATING, "before": "model.train()"},
+        {"within": "if step % 500: continue\nmodel.eval()\nmodel.train()"},
+        {"late": "model.head.eval(); spare.eval(); teacher.eval()"},
+        {"late": "print(model.head.weight.grad.norm(), model.head.weight.grad.clone().abs_())"},
+        {"late": "print(nn.utils.clip_grad_norm_(model.parameters(), float('inf')))"},
+        {"late": "model.zero_grad(); batch.grad.zero_(); spare.head.weight.grad = None"},
+        {"within": "for p in model.parameters():\n    if p.grad is not None and HEAT > 1: p.grad /= 2"},
+        {"within": "for p in model.parameters():\n    if p.requires_grad: p.grad.zero_()"},
+        {"within": "if not math.isfinite(error): model.head.weight.grad = None"},
+        {"within": "if error > 1e9: raise RuntimeError('it has diverged')"},
+        {"within": "if error > 1e9: raise Diverged", "after": "try: pass\nexcept Exception: raise"},
+        {"within": "if error > 1e9: raise SystemExit(1)"},
+        {"after": "if error < 1: model.eval()"},
+    ],
+)
+def test_evaluations_logs_and_reports_of_errors_are_accepted(objection, parts):
+    assert objection(**parts) == ""

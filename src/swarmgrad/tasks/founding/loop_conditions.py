@@ -76,6 +76,12 @@ class Assignments:
         names = (name for x in nodes if isinstance(x.ops[0], tests) for name in _names(x))
         return next((name for name in names if self._is_only(name, "increment", "range")), None)
 
+    def may_turn(self, test: ast.expr) -> bool:
+        """Whether it holds a count against a number, or a result against a limit."""
+        limits = (x for x in ast.walk(test) if isinstance(x, ast.Compare) and isinstance(x.ops[0], _LIMITS))
+        by_result = any(self._of.keys() & _names(x) and self.depends_on_results(x) for x in limits)
+        return by_result or bool(self.threshold_in((test,), (*_LIMITS, ast.Eq, ast.NotEq)))
+
     def count_behind(self, loss: ast.expr, guards: Guards, function: ast.AST) -> str | None:
         """A count of steps on which this loss depends."""
         reads = [(name, loss.lineno) for name in _names(loss)]

@@ -5,6 +5,7 @@ own functions that it calls. journal/loop-source.md says what it cannot see.
 """
 
 import ast
+import builtins
 import inspect
 from argparse import Namespace
 from collections.abc import Collection, Iterator
@@ -19,7 +20,9 @@ from torch.optim import Optimizer
 
 from swarmgrad.tasks.custom.reach import Reach
 from swarmgrad.tasks.founding.loop_conditions import Assignments, Guards, last_name
+from swarmgrad.tasks.founding.loop_late import Branch, Deed, LateDeeds
 from swarmgrad.tasks.founding.loop_values import (
+    Gradient,
     Local,
     Made,
     Row,
@@ -40,6 +43,8 @@ _CHANGE_ARGUMENT = {"load_model", "set_peft_model_state_dict", "vector_to_parame
 _CHANGE_NO_VALUE = {"clip_grad_norm_", "clip_grad_value_", "share_memory_"}
 _COPIES = {"load_state_dict", "copy_", "copy_to", "update_bn", "data"}
 """The ways in which a script takes its average of the weights into the model."""
+_HOOKS = {"register_hook", "register_full_backward_hook"}
+_QUIET_EXCEPTIONS = {"StopIteration", "KeyboardInterrupt"}
 
 _RATE = "set rates only through the scheduler, such as a LambdaLR, and give that to ScriptTask"
 _FREEZING = "freeze what is not to learn before the `yield`, and found a run for each stage"
@@ -57,8 +62,11 @@ class _Place(NamedTuple):
     node: Any
     guards: Guards
 
+    def words(self, deed: str) -> str:
+        return f"line {self.node.lineno} of {Path(self.scope.file).name} {deed}"
+
     def reason(self, deed: str, remedy: str) -> str:
-        return f"line {self.node.lineno} of {Path(self.scope.file).name} {deed}: {remedy}"
+        return f"{self.words(deed)}: {remedy}"
 
 
 class _Write(NamedTuple):
@@ -68,6 +76,7 @@ class _Write(NamedTuple):
 
 @dataclass
 class _Loop:
+    node: ast.stmt
     scope: Scope
     outer_guards: int
     trains: bool = False
@@ -103,6 +112,11 @@ class _Reader:
         self._step_guards: set[ast.expr] = set()
         self._scheduler_steps: list[_Place] = []
         self._losses: list[_Place] = []
+        self._branches: tuple[Branch, ...] = ()
+        """Like the guards, with those whose other outcome has left the block."""
+        self._late = LateDeeds(model, self._assignments)
+        self._caught: set[str] = set()
+        """The names of the exceptions that the script catches."""
 
     def resume(self, script: Any) -> None:
         if not (frame := getattr(script, "gi_frame", None)):
@@ -117,7 +131,8 @@ class _Reader:
         yield from (x.reason for at, x in enumerate(self._writes) if x.is_exported or at < self._in_training)
         yield from (place.reason("trains a second time", _STAGE) for place in self._stages[1:])
         for place in self._exits:
-            if any(map(assignments.depends_on_results, place.guards)):
+            is_stop = not isinstance(place.node, ast.Raise) or self._is_stop(place.node)
+            if is_stop and any(map(assignments.depends_on_results, place.guards)):
                 yield place.reason("may stop the training early", _STOP)
         for place in self._scheduler_steps:
             if name := self._limit_on(place):
@@ -128,6 +143,15 @@ class _Reader:
             if name := behind or self._limit_on(place):
                 remedy = "move that into `loss`, and count steps there in a float32 buffer of the model"
                 yield place.reason(f"trains on a loss that depends on `{name}`", remedy)
+        yield from self._late.objections()
+
+    def _is_stop(self, node: ast.Raise) -> bool:
+        """Any other exception reports an error."""
+        call = node.exc if isinstance(node.exc, ast.Call) else ast.Call(node.exc or ast.Name(""), [], [])
+        if (name := last_name(call.func)) == "SystemExit":
+            return _reports_success(call)
+        is_own = not hasattr(builtins, name)
+        return name in _QUIET_EXCEPTIONS or (is_own and (name in self._caught or "stop" in name.lower()))
 
     def _limit_on(self, place: _Place) -> str | None:
         """A count beyond which the optimizer steps without this line, or only then with it."""
@@ -140,6 +164,12 @@ class _Reader:
     def _here(self, node: ast.AST) -> _Place:
         return _Place(self._scope, node, self._guards)
 
+    def _deed(self, node: ast.expr, verb: str, *values: ast.expr) -> Deed:
+        """A comparison among its `values` counts as one more condition."""
+        tests = (x for value in values for x in ast.walk(value) if isinstance(x, ast.Compare))
+        words = self._here(node).words(f"{verb} `{ast.unparse(node)}`")
+        return Deed(words, (*self._branches, *((x, True) for x in tests)), tuple(x.node for x in self._loops))
+
     def _read_after(self, block: ast.AST, line: int) -> None:
         for node in ast.iter_child_nodes(block):
             if isinstance(node, ast.stmt | ast.ExceptHandler):
@@ -149,6 +179,7 @@ class _Reader:
                     self._read_after(node, line)
 
     def _read(self, *nodes: ast.AST) -> None:
+        branches = self._branches
         for node in nodes:
             match node:
                 case ast.expr():
@@ -158,7 +189,9 @@ class _Reader:
                 case ast.AnnAssign(target, _, ast.expr() as value):
                     self._assign([target], value)
                 case ast.AugAssign(target, operation, value):
-                    self._change([x for x in self._evaluate(target) if isinstance(x, Tensor | list)], target)
+                    self._change(
+                        [x for x in self._evaluate(target) if isinstance(x, Tensor | Gradient | list)], target
+                    )
                     self._assign([target], ast.BinOp(target, operation, value))
                 case ast.FunctionDef():
                     self._scope.variables[node.name] = [Local(node, self._scope)]
@@ -171,7 +204,19 @@ class _Reader:
                 case ast.Break() | ast.Return():
                     self._read_exit(node)
                 case _:
+                    self._note_exception(node)
                     self._read(*ast.iter_child_nodes(node))
+        self._branches = branches
+
+    def _note_exception(self, node: ast.AST) -> None:
+        if isinstance(node, ast.Raise) and node.exc:
+            self._leave_all_loops(node)
+        elif isinstance(node, ast.ExceptHandler) and node.type:
+            self._caught.update(map(last_name, ast.walk(node.type)))
+
+    def _leave_all_loops(self, node: ast.AST) -> None:
+        for loop in self._loops[:1]:
+            loop.exits.append(_Place(self._scope, node, self._guards[loop.outer_guards :]))
 
     def _read_branches(self, node: ast.If) -> None:
         self._evaluate(node.test)
@@ -179,10 +224,12 @@ class _Reader:
         for branch, is_taken in (node.body, True), (node.orelse, False):
             if setting in (None, is_taken):
                 self._stages = list(stages)
-                with self._guarded(node.test) if setting is None else nullcontext():
+                with self._guarded(node.test, is_taken) if setting is None else nullcontext():
                     self._read(*branch)
                 longest = max(longest, self._stages, key=len)
         self._stages = longest
+        if setting is None and isinstance(node.body[-1], ast.Continue | ast.Return):
+            self._branches += ((node.test, False),)
 
     def _setting(self, test: ast.expr) -> bool | None:
         """The value of a switch such as `args.resume`, unless this function sets it."""
@@ -203,13 +250,14 @@ class _Reader:
         return bool(values[0]) if len(values) == 1 and isinstance(values[0], int | str | None) else None
 
     @contextmanager
-    def _guarded(self, test: ast.expr) -> Iterator[None]:
-        self._guards += (test,)
+    def _guarded(self, test: ast.expr, is_taken: bool = True) -> Iterator[None]:
+        outer = self._guards, self._branches
+        self._guards, self._branches = (*self._guards, test), (*self._branches, (test, is_taken))
         yield
-        self._guards = self._guards[:-1]
+        self._guards, self._branches = outer
 
     def _read_loop(self, node: ast.For | ast.While) -> None:
-        loop = _Loop(self._scope, len(self._guards))
+        loop = _Loop(node, self._scope, len(self._guards))
         if isinstance(node, ast.For):
             self._bind(node.target, items_of(self._evaluate(node.iter)))
             self._assignments.add_loop(node, self._guards, self._scope.definition)
@@ -248,7 +296,9 @@ class _Reader:
             case ast.Tuple(parts) | ast.List(parts):
                 for place, part in enumerate(parts):
                     self._bind(part, unpacked(values, place, len(parts)))
-            case ast.Attribute(holder, name) if name != "grad":
+            case ast.Attribute(_, "grad"):
+                self._change(self._evaluate(target), target)
+            case ast.Attribute(holder, name):
                 holders = self._evaluate(holder)
                 for made in (x for x in holders if isinstance(x, Made)):
                     made.fields[name] = distinct(made.fields.get(name, []) + values)
@@ -269,6 +319,8 @@ class _Reader:
 
     def _change(self, holders: Values, node: ast.expr, key: str | None = None, *, by: str = "") -> None:
         """`key` is the attribute or the item that is replaced, and `by` the call that changes them."""
+        if self._has_gradient(holders):
+            self._late.change_gradient(self._deed(node, "calls" if by else "changes"))
         if not (read := [x for x in holders if self._reach.reads(x, key)]):
             return
         is_freezing = (key or by).startswith("requires_grad")
@@ -340,9 +392,9 @@ class _Reader:
                 self._follow(function, [parts], {})
         given = leaves_of([x for values in (*arguments, *named.values()) for x in values])
         self._note_training(node, receivers, given, callees)
-        if name in ("exit", "quit") and not any(getattr(x, "value", True) for x in node.args):  # A success.
-            for loop in self._loops[:1]:
-                loop.exits.append(_Place(self._scope, node, self._guards[loop.outer_guards :]))
+        if name in ("exit", "quit") and _reports_success(node):
+            self._leave_all_loops(node)
+        self._note_late(node, receivers, given)
         self._note_change(node, receivers, leaves_of(arguments[0]) if arguments else [], given)
         return results + result_of(name, receivers, arguments)
 
@@ -362,10 +414,32 @@ class _Reader:
             self._writes.append(_Write(reason, is_exported=True))
         if name == "step" and any(x is own for x in (*receivers, *given)):
             self._step_guards.update(self._guards)
+            self._late.step(self._deed(node, "calls"))
             for loop in self._loops:
                 loop.trains = True
         elif name == "step" and any(x is not None and x is self._given["scheduler"] for x in receivers):
             self._scheduler_steps.append(self._here(node))
+
+    def _note_late(self, node: ast.Call, receivers: Values, given: Values) -> None:
+        name, model = last_name(node.func), self._given["model"]
+        arguments = [*node.args, *(keyword.value for keyword in node.keywords)]
+        parts = [x for x in receivers if id(x) in self._exported]
+        clips = name.startswith("clip_grad_") and "inf" not in ast.unparse(node)
+        if name in ("train", "eval") and isinstance(node.func, ast.Attribute):
+            trains = name == "train" and not any(map(_may_be_false, arguments))
+            may_wrap_model = trains and not receivers
+            modules = [model] if may_wrap_model else [x for x in receivers if isinstance(x, nn.Module)]
+            self._late.switch(self._deed(node, "calls", *arguments), modules, trains=trains)
+        elif (
+            (name.endswith("_") and self._has_gradient(receivers))
+            or (name in _HOOKS and parts)
+            or (name == "zero_grad" and parts and not any(x is model for x in parts))
+            or (clips and any(id(x) in self._exported for x in given))
+        ):
+            self._late.change_gradient(self._deed(node.func, "calls", *arguments))
+
+    def _has_gradient(self, values: Values) -> bool:
+        return any(isinstance(x, Gradient) and id(x.of) in self._exported for x in values)
 
     def _note_change(self, node: ast.Call, receivers: Values, first: Values, given: Values) -> None:
         name = last_name(node.func)
@@ -413,3 +487,12 @@ class _Reader:
         self._scopes.pop()
         results, self._results = self._results, outer
         return results
+
+
+def _reports_success(call: ast.Call) -> bool:
+    return not any(getattr(x, "value", True) for x in call.args)
+
+
+def _may_be_false(mode: ast.expr) -> bool:
+    """A variable is taken to bring back the mode from before an evaluation."""
+    return isinstance(mode, ast.Compare) or (isinstance(mode, ast.Constant) and not mode.value)

@@ -72,6 +72,13 @@ class Row:
     places: list[Values]
 
 
+@dataclass(frozen=True, eq=False)
+class Gradient:
+    """A tensor's `grad`, or a view of that."""
+
+    of: Tensor
+
+
 def scope_of(function: FunctionType | Local) -> Scope | None:
     """None if the function has no source."""
     if isinstance(function, Local):
@@ -103,7 +110,9 @@ def attribute_of(holders: Values, name: str) -> Values:
 
 
 def _attribute(holder: Any, name: str) -> Values:
-    if isinstance(holder, Tensor):
+    if isinstance(holder, Tensor) and name == "grad":
+        return [Gradient(holder)]
+    if isinstance(holder, Tensor | Gradient):
         return [holder] if name in ("data", "T") else []
     if isinstance(holder, Made) and name in holder.fields:
         return holder.fields[name]
@@ -134,7 +143,7 @@ def _items(holder: Any, key: object) -> Iterable[Any]:
         return holder.values() if key is None else [holder.get(key)]
     if isinstance(holder, Row):
         return (value for place in holder.places for value in place)
-    if isinstance(holder, Tensor | np.ndarray):
+    if isinstance(holder, Tensor | Gradient | np.ndarray):
         return [holder]
     return holder if isinstance(holder, list | tuple | set | deque) else ()
 
