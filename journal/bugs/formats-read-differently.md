@@ -10,6 +10,8 @@
 
 A column named `text` is always text.
 
-**Open.** Where nothing shows that a table wrote a record, as in a `completion` that holds only calls, its null arguments are kept and learnt, since JSON may mean them. `test_calls_alone_lose_the_nulls_that_a_table_gave_them` is a strict expected failure.
+Calls in a `completion` kept their nulls, since no single record showed the table. They are now dropped if all of a file's calls have the same keys, and either two tools each use an argument that the other never does, or a tool's schema has a null property. The reader looks 1,000 records ahead, and refuses a file in which that shows only later.
+
+**Limit.** Without those signs, as with one tool and an optional argument, a table and a writer that means its nulls give the same bytes. The nulls are then kept.
 
 **Test.** `tests/tasks/test_formats.py` reads 12 kinds of record in 10 spellings.

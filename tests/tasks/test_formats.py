@@ -186,10 +186,39 @@ def test_a_packed_file_with_an_unpacked_copy_is_read_exactly_once(tmp_path, data
     assert sorted(passage.content for passage in read_passages(source, None)) == ["a", "b"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/formats-read-differently.md")
 def test_calls_alone_lose_the_nulls_that_a_table_gave_them(tmp_path):
     calls = calling("tide", pier=1), calling("sun", at=3)
     records = [{"prompt": [ASK], "completion": [call]} for call in calls]
     lines(tmp_path / "a.jsonl", records)
     WRITERS["from a table.jsonl"](tmp_path / "b.jsonl", records)
     assert read(tmp_path / "b.jsonl") == read(tmp_path / "a.jsonl")
+
+
+def completions(*calls, **others):
+    return [{"prompt": [ASK], "completion": [call], **others} for call in calls]
+
+
+def test_a_tables_tools_show_that_a_lone_call_is_padded(tmp_path):
+    tools = [{"name": "tide", "parameters": {"properties": {"pier": {"type": "integer"}, "at": None}}}]
+    lines(path := tmp_path / "a.jsonl", completions(calling("tide", pier=1, at=None), tools=tools))
+    assert read(path)[0][0][1] == calling("tide", pier=1)
+
+
+@pytest.mark.parametrize(
+    "calls",
+    [
+        [calling("tide", pier=1, at=None), calling("tide", pier=None, at=3)],
+        [calling("tide", pier=1, note=None), calling("depth", pier=1, note="now")],
+        [calling("tide", pier=1, at=None), calling("sun", pier=None, at=3), calling("wind", knots=None)],
+    ],
+)
+def test_nulls_stay_where_no_table_need_have_written_them(tmp_path, calls):
+    lines(path := tmp_path / "a.jsonl", completions(*calls))
+    assert [messages[1] for messages, _ in read(path)] == calls
+
+
+def test_padding_that_shows_only_after_many_calls_is_refused(tmp_path):
+    calls = [calling("tide", pier=1)] * 1100 + [calling("sun", at=3)]
+    WRITERS["from a table.jsonl"](path := tmp_path / "a.jsonl", completions(*calls))
+    with pytest.raises(UserError, match=r"line 1,?101 .* save the table as Parquet"):
+        read(path)

@@ -2,8 +2,10 @@
 
 import json
 import re
+from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from itertools import islice
 from math import isnan
 from typing import Any, NamedTuple, cast
 
@@ -49,6 +51,7 @@ from swarmgrad.tasks.data.messages import (
     unknown_switch,
     without_nulls,
 )
+from swarmgrad.tasks.data.padded_calls import RECORDS_AHEAD, Calls
 from swarmgrad.tasks.sources import UNREAD_FIELDS, Note, Source
 
 Content = str | Tokens | Labelled | Chat
@@ -69,9 +72,32 @@ class Record(NamedTuple):
 def read_records(records: Iterable[Record], field: Field, source: Source) -> Iterator[Content]:
     """The documents in the records. The first record decides by which fields all are read."""
     reader = None
-    for record in records:
+    for record in _without_padding(iter(records), source):
         reader = reader or _Reader(_layout_of(record, field), field, source)
         yield from reader.read(record)
+
+
+def _without_padding(records: Iterator[Record], source: Source) -> Iterator[Record]:
+    """Drops the null arguments that a table has given all of a file's calls."""
+    calls, ahead, drops = Calls(), deque[Record](), None
+    while record := ahead.popleft() if ahead else next(records, None):
+        if not calls.add(record.fields):
+            yield record
+            continue
+        if drops is None:
+            ahead.extend(islice(records, RECORDS_AHEAD))
+            for later in ahead:
+                calls.add(later.fields)
+            drops = calls.are_padded
+        if calls.are_padded and not drops:
+            raise UserError(
+                f"by {record.place}, each tool's calls have the other tools' arguments as nulls, as a table "
+                "writes them: save the table as Parquet, or write each call's `arguments` as a string of JSON"
+            )
+        if drops := calls.are_padded:
+            source.note(Note("Dropped the null arguments that a table gave ", "record", is_newer=True))
+            record = Record(record.place, {name: without_nulls(x) for name, x in record.fields.items()})
+        yield record
 
 
 def _layout_of(record: Record, field: Field) -> Layout:
