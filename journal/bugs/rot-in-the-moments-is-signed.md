@@ -8,6 +8,8 @@
 
 **Fix.** The update kernel sums the moments and the old parameters of each piece as it comes to it, and the moments again as it leaves. The moving average is summed likewise, and a checkpoint's stripe is vouched for after it is hashed. At a mismatch the peer replays its model from the disk, and logs `rebuilding`. Sums before and after the whole update would have needed no change to the kernel, but would miss whatever flips during it. On one busy core, three alternating runs of AdamW's update took 46 to 50 ms for 20M floats, where they had taken 36 to 42. For 100,000 floats it was 0.34 to 0.38 ms against 0.32 to 0.34.
 
-**Open.** A model is unguarded while it is loaded: `test_a_bit_that_flips_while_a_model_is_loaded_reaches_no_hash` is a strict expected failure. No fix was tried. It would have to carry the sums through the steps that are replayed between the stripes of a checkpoint. New parameters are also unguarded between their writing and their hash if Muon or flags change them outside the kernel, which no test shows.
+A model was still unguarded while it was loaded. A peer now loads it twice, and takes it only if both loads have the same checksums. The model of step 0 is held against the run file's hash instead. Carrying the sums through the steps that are replayed between a checkpoint's stripes would save the second load, but Muon and the filling of each stripe would need paths of their own. The cost is that a load takes twice as long, with no more memory.
 
-**Test.** `test_a_bit_that_flips_in_any_array_of_the_model_reaches_no_hash` in `tests/node/test_engine.py`.
+**Open.** New parameters are unguarded between their writing and their hash if Muon or flags change them outside the kernel. No test shows that.
+
+**Test.** `test_a_bit_that_flips_in_any_array_of_the_model_reaches_no_hash` and `test_a_bit_that_flips_while_a_model_is_loaded_reaches_no_hash` in `tests/node/test_engine.py`.

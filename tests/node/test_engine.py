@@ -8,11 +8,11 @@ import pytest
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.errors import Diverged, UserError
-from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.simulator import simulation
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.compute import failures, updates
 from swarmgrad.node.compute.checkpoints import Checkpoint
+from swarmgrad.node.compute.engine import Engine
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules.order import seeds
 from swarmgrad.protocol.sync import stripes
@@ -285,12 +285,16 @@ def test_an_only_member_computes_its_first_parameters_again_if_one_piece_is_lost
     assert host.store.has(piece)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="a model is guarded only once it is loaded")
-def test_a_bit_that_flips_while_a_model_is_loaded_reaches_no_hash(monkeypatch):
+@pytest.mark.parametrize("array", [0, 1])
+@pytest.mark.parametrize("sound_loads", [0, 1])
+def test_a_bit_that_flips_while_a_model_is_loaded_reaches_no_hash(monkeypatch, array, sound_loads):
+    loads = []
+
     def load_and_flip(checkpoint, advance, assemble=Checkpoint.assemble):
-        monkeypatch.undo()
         model, right = assemble(checkpoint, advance)
-        model.arrays[1].view(np.uint8)[-2] ^= 0x40
+        if len(loads) == sound_loads:
+            model.arrays[array].view(np.uint8)[-2] ^= 0x40
+        loads.append(checkpoint.step)
         return model, right
 
     swarm = WatchedSwarm(1, options={"floats": 3001}, rules={"checkpoint_steps": 8})
@@ -298,4 +302,22 @@ def test_a_bit_that_flips_while_a_model_is_loaded_reaches_no_hash(monkeypatch):
     monkeypatch.setattr(Checkpoint, "assemble", load_and_flip)
     swarm.restart(swarm.hosts)
     swarm.advance(4, swarm.hosts)
-    assert swarm.step >= 15
+    assert swarm.step >= 15 and loads == [8] * (3 + sound_loads)
+
+
+@pytest.mark.parametrize("array", [0, 1, 2])
+def test_a_bit_that_flips_in_the_first_model_reaches_no_hash(monkeypatch, array):
+    def admit_and_flip(engine, first, admit=Engine._admit):
+        admit(engine, first)
+        patch.undo()
+        first.arrays[array].view(np.uint8)[-2] ^= 0x40
+
+    def last_state():
+        swarm = WatchedSwarm(1, steps=4, options={"floats": 3001})
+        swarm.advance(4, swarm.hosts)
+        return [each.tobytes() for each in swarm.hosts[0].engine.model.arrays]
+
+    monkeypatch.setattr(simulation, "default_optimizer", lambda *_: OptimizerSpec(average_decay=0.9))
+    with monkeypatch.context() as patch:
+        patch.setattr(Engine, "_admit", admit_and_flip)
+        assert last_state() == last_state()

@@ -174,6 +174,11 @@ class Model:
         self.checksum = checksum
         self._sums = _Sums(_checksum_of_moments(self._moments), checksum_of(self._average))
 
+    @property
+    def sums(self) -> tuple[int, int] | None:
+        """The checksums of a guarded model's moments and moving average."""
+        return (self._sums.moments, self._sums.average) if self._sums else None
+
     def require_intact(self) -> None:
         if sums := self._sums:
             _require_sum(checksum_of(self.parameters), self.checksum)

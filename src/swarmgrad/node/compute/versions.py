@@ -1,8 +1,8 @@
 """The parameters that a peer holds in memory: the model's, and those of the step before or after."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -12,7 +12,13 @@ from swarmgrad.numeric.bounded import BoundedModel, NextStep
 from swarmgrad.numeric.codec import Floats
 from swarmgrad.numeric.model import Hasher, checksum_of
 from swarmgrad.numeric.radii import Radii
+from swarmgrad.protocol.containment import Damaged
 from swarmgrad.protocol.types.blocks import StepRecord
+from swarmgrad.protocol.types.run import Run
+
+MOST_LOADS = 4
+Lack = TypeVar("Lack")
+"""What a load gives if the store lacks something."""
 
 
 class Version(NamedTuple):
@@ -45,6 +51,11 @@ class Versions:
         self._next: _Prepared | None = None
         """It takes the place of the previous version, whose trials are over by then."""
         self._is_lent = False
+
+    @property
+    def fingerprint(self) -> object:
+        """Of the model's whole state."""
+        return self.current.state_hash, self.model.sums, self.model.radii.digest, self.model.skips
 
     @contextmanager
     def lending(self) -> Iterator[None]:
@@ -88,3 +99,24 @@ class Versions:
         if spare and not self._is_lent:
             return spare.parameters
         return self._mapper.zeros(len(self.model.parameters), np.float32)
+
+
+def loaded_steadily(load: Callable[[], BoundedModel | Lack], history: History, run: Run) -> Versions | Lack:
+    """No checksum guards a model while it is loaded, so two loads in a row must agree."""
+    earlier: object = None
+    for _ in range(MOST_LOADS):
+        if not isinstance(model := load(), BoundedModel):
+            return model
+        versions = Versions(model, history)
+        if _is_untrained(versions, run) if model.step == 0 else versions.fingerprint == earlier:
+            return versions
+        earlier = versions.fingerprint
+        del model, versions  # Their room is needed.
+    raise Damaged("the model keeps changing while this peer loads it: check the machine")
+
+
+def _is_untrained(versions: Versions, run: Run) -> bool:
+    """A second build of the first parameters could take long, and the run file has their hash."""
+    parameters, moments, *averages = versions.model.arrays
+    are_fresh = not moments.any() and all(np.array_equal(x, parameters[: len(x)]) for x in averages)
+    return are_fresh and versions.current.state_hash == run.calibration.initial_digest
