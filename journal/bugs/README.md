@@ -12,14 +12,10 @@ A limit has an argument that no fix is possible.
 - [Two breaks with notice put an honest volunteer on the bench (ST2)](breaks-bench-a-volunteer.md)
 - [One passing error can stop a peer's model for good (RV6)](one-error-stops-the-model.md)
 - [Several liars can have a relay pass on megabytes a second](many-liars-fill-an-untimed-uplink.md)
-- [A successor that cuts the same files anew takes all epochs again](recut-data-repeats-epochs.md)
 - [Members at one step can get different ids from `migrate`](migrations-differ-by-cached-state.md)
-- [Calls that a table wrote as JSON can keep null arguments](formats-read-differently.md)
 - [When fewer members came than expected, the optimizer changed in silence (US1)](short-steps-change-the-optimizer.md)
 - [An outage of the data spent the odds, so crews grew for good (LD4)](outage-spends-the-odds.md)
 - [Momentum moves a weight in the steps that give it no gradient](momentum-moves-idle-weights.md)
-- [The reading of a loop missed late terms, and refused a logged loss](loop-reading-misses-late-terms.md)
-- [An exact run convicted an honest peer over a table outside the model (SC4)](table-outside-the-model.md)
 - [A slowdown of the whole swarm benched honest members](slow-swarm-benches-the-honest.md)
 - [A newcomer got its seat before it knew any address but its inviter's (RC3)](seated-newcomer-knows-no-address.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
@@ -39,7 +35,7 @@ A limit has an argument that no fix is possible.
 - [BLS signing is not strictly constant in time](signing-time-varies.md)
 - [A peer can take more memory than `init` says](memory-limit-taken-for-free-memory.md)
 - [A watching archive does not find its gaps at an archive behind NAT](archive-behind-nat.md)
-- [A bit that flips while a model is loaded can be signed](rot-in-the-moments-is-signed.md)
+- [A bit that flips while Muon or a flag writes new parameters can be signed](rot-in-the-moments-is-signed.md)
 - [A peer that waits for data does not vote](waiting-for-data-stops-votes.md)
 - [Peers fetch several times the data that they train on](fetches-grow-with-checkers.md)
 - [A lone relay whose disk was full stopped peers that cannot punch (Z27)](full-relay-stops-the-swarm.md)

@@ -10,4 +10,6 @@
 
 **Test.** `test_a_successor_with_another_seed_does_not_take_its_epochs_again`, and its twin for another batch.
 
-**Open.** A custom task whose new code cuts the same files in another way still begins its epochs again, and `init` says only that the data is new. The run file would have to record a digest of the files, which was not tried. `test_a_custom_task_that_cuts_its_files_anew_does_not_take_its_epochs_again` is a strict expected failure.
+**Custom tasks.** New code that cut the same files in another way still began its epochs again. We had thought that the run file would need a digest of the files. But the old module stays installed, so the founder lets it cut the named files. If that gives the run's batches, the successor is refused unless it gives `steps`. This also serves stored runs, and costs a second cutting whenever both the code and the batches change. The test is `test_a_custom_task_that_cuts_its_files_anew_does_not_take_its_epochs_again`.
+
+**Scripts without files.** Two of those always counted as having the same data, so new rows lost the epochs that the old ones had taken. The founder now compares up to 256 training rows of both, and refuses `epochs` if they differ. A changed transform counts as other rows. The test is `test_a_script_without_files_that_makes_other_rows_does_not_skip_their_epochs`.

@@ -146,11 +146,14 @@ def test_a_successor_with_another_batch_does_not_take_its_epochs_again(collectiv
     assert not init("--from", home, batch=4).returncode
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run does not record which files were cut")
 def test_a_custom_task_that_cuts_its_files_anew_does_not_take_its_epochs_again(collective):
     home = Home(collective.folder / "organizer")
     by_epochs(collective, "--home", home.path, epochs=2).check_returncode()
     collective.join("organizer").wait()
     (collective.folder / "halves.py").write_text(RAMP.replace("word * 1000", "word * 500"))
     founded = by_epochs(collective, "--from", home.path, epochs=3, task='name = "halves:make"')
-    assert founded.returncode or not home.run().data_since
+    assert "cut them as before, or give `steps`" in founded.stderr and not home.run().origin
+    by_epochs(
+        collective, "--from", home.path, epochs=1, task='name = "halves:make"', data="g h i"
+    ).check_returncode()
+    assert home.run().data_since

@@ -66,3 +66,11 @@ def test_each_row_counts_once_in_each_epoch(collective, taken, edits):
 def test_the_batches_that_are_owed_keep_their_rows_in_another_size():
     assert scaled(Place(6, (1, 5), 1), Fraction(2)) == Place(12, (2, 3, 10, 11), 2)
     assert scaled(Place(6, (4, 5)), Fraction(1, 2)) == Place(3, (2,))
+
+
+def test_a_script_without_files_that_makes_other_rows_does_not_skip_their_epochs(collective, monkeypatch):
+    home = collective.folder / "organizer"
+    assert init(collective, "first", "--home", home).returncode == 0
+    assert collective.join("organizer", "--steps", 8).wait() == 0
+    monkeypatch.setitem(globals(), "COUNTING", COUNTING.replace("torch.eye(16)", "2 * torch.eye(16)"))
+    assert "makes other rows than the run's" in init(collective, "second", "--from", home).stderr

@@ -65,7 +65,7 @@ EXEMPT = {
     "": "libraries step_seconds nonce expected_peers",
     "task.": """
         script_optimizer counts_gradients obstacle folder_bytes data_bytes plain_bytes variables names_read
-        needed_files
+        needed_files tables
     """,
     "calibration.": "references examples small_references radius_floor radius_cap",
     "origin.": "absent names batches",

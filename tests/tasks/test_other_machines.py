@@ -80,6 +80,24 @@ def test_a_table_that_another_processor_rounds_otherwise_is_found_in_an_entry_th
     assert task.arithmetic == arithmetic and ("other bytes in `table`" in task.obstacle) == is_read
 
 
+def test_a_newcomer_whose_table_differs_in_an_entry_that_no_test_reads_is_turned_away(
+    founder, install, monkeypatch
+):
+    table = "table = torch.ones(500); table[-1] += 2**-20 * WIDER\nclass Rows:"
+    script = SCRIPT.replace("OTHER", "False").replace("class Rows:", table)
+    install("helper.py", PLAIN_HELPER)
+    install(
+        "tabled.py",
+        script.replace("model(x)", "model(x * table[0])").replace("WIDER", "hasattr(torch, 'wider')"),
+    )
+    charter = Charter("test", 1, 10, founder.prepare("tabled:main"), OptimizerSpec())
+    run = found(charter, founder.folder, [member_of(Identity(bytes(32)), "127.0.0.1:1")])[0]
+    self_test(peer := founder.load(run.task), peer.initial(), run.calibration, run.seed)
+    monkeypatch.setattr("torch.wider", True, raising=False)
+    with pytest.raises(UserError, match="computes other bytes in `table`"):
+        self_test(peer := founder.load(run.task), peer.initial(), run.calibration, run.seed)
+
+
 def test_a_newcomer_whose_rare_transform_differs_is_turned_away(found_run, founder, monkeypatch):
     run = found_run('"WIDER_PROCESSOR" in os.environ')
     assert run.task.arithmetic == "exact"

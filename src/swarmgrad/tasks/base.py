@@ -82,7 +82,8 @@ class Task(ABC):
     check_files: Callable[[], None] = staticmethod(lambda: None)
     """Hashes all of a training script's files, and raises `DamagedData` if one has changed."""
     built_table_digests: Mapping[str, str] = {}
-    """While a run is founded, what `digests_of_tables` gave just after the build."""
+    """What `digests_of_tables` gave just after the build, if a founding or a newcomer's test needs that."""
+    founders_table_digests: Mapping[str, str] = {}
     _mean_buffer: Vector | None = None
 
     @abstractmethod

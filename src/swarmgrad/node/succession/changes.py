@@ -49,7 +49,7 @@ _EXEMPT = {
     "room on the disk": "task.folder_bytes task.data_bytes task.plain_bytes",
     "for reading later files, whose changes are shown": "task.script_optimizer task.counts_gradients",
     "tests of a machine, of which `changed_settings` names the weakened": """
-        task.variables task.names_read task.needed_files
+        task.variables task.names_read task.needed_files task.tables
         calibration.references calibration.examples calibration.small_references
     """,
 }
@@ -187,6 +187,9 @@ def _weaker_tests(old: Run, new: Run) -> list[str]:
     weaker = {
         "task.variables": used is not None and (allowed is None or not set(allowed) <= set(used)),
         "task.needed_files": not set(old.task.needed_files) <= set(new.task.needed_files),
+        "task.tables": old.task.tables
+        and not new.task.tables
+        and old.task.code_digest == new.task.code_digest,
         "calibration.references": len(now.references) < len(was.references),
         "calibration.small_references": was.small_references and not now.small_references,
         "calibration.examples": was.examples[0] and not now.examples[0],

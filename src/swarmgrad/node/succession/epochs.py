@@ -13,6 +13,9 @@ from swarmgrad.node.storage.shelf import Shelf
 from swarmgrad.protocol.types.run import Origin, Place, Run, TaskSpec
 from swarmgrad.tasks.registry import BUILT_IN
 
+COMPARED_ROWS = 256
+"""A script without files makes its own data, which only its rows can tell from other data."""
+
 
 def with_epochs_kept(origin: Origin, run: Run, charter: Charter, shards: Path) -> Origin:
     """`epochs` counts them all, so those that `run` has taken must not come again, or be skipped."""
@@ -21,7 +24,13 @@ def with_epochs_kept(origin: Origin, run: Run, charter: Charter, shards: Path) -
         _refuse_restart(run, charter)
     if not (origin.place.next and new.is_script_on_files_of(old)) or _build_of(old) == _build_of(new):
         return origin
-    before, after = _epoch(old, shards), _epoch(new, shards)
+    compared = 0 if new.folder_bytes else COMPARED_ROWS
+    (before, old_rows), (after, new_rows) = _epoch(old, shards, compared), _epoch(new, shards, compared)
+    if old_rows != new_rows and charter.rules.workload.total_batches:
+        raise UserError(
+            "this script makes other rows than the run's, and its `epochs` would include those of the old "
+            "rows: read the new rows from a file that `data` names, or give `steps`"
+        )
     used = origin.place.next - len(origin.place.returned)
     if charter.seed != run.seed and new.dataset and charter.rules.workload.total_batches and used % before:
         raise UserError(
@@ -60,11 +69,11 @@ def _build_of(spec: TaskSpec) -> object:
     return spec.name, spec.code_digest, spec.options, spec.local_steps
 
 
-def _epoch(spec: TaskSpec, shards: Path) -> Fraction:
-    """In the batches or rounds that the ledger counts."""
+def _epoch(spec: TaskSpec, shards: Path, rows: int) -> tuple[Fraction, list[str]]:
+    """Its length in the batches or rounds that the ledger counts, and the digests of so many rows."""
     from swarmgrad.tasks.pytorch.script import ScriptTask  # It needs torch, which other runs do not.
 
     with chdir("."):
         task = Shelf(shards.absolute()).load_task(replace(spec, local_steps=1))
     assert isinstance(task, ScriptTask)
-    return Fraction(task.steps_in_an_epoch, spec.local_steps)
+    return Fraction(task.steps_in_an_epoch, spec.local_steps), task.sample_of_rows(rows) if rows else []

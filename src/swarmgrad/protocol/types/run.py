@@ -144,6 +144,8 @@ class TaskSpec(Struct, frozen=True, forbid_unknown_fields=True):
     Every view of a weight then follows training. A script is also tested against its loop, loses the use of
     its optimizer, and has its rows dealt. A run that keeps its code keeps this value.
     """
+    tables: dict[str, str] | UnsetType = UNSET
+    """By name, digests of the arrays that it computes outside the model, if unlike machines may join."""
     skips_idle: bool | UnsetType = UNSET
     """If it is set, a script's gradient shows which weights are idle. If it is true, a step skips those."""
 

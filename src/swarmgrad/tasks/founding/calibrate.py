@@ -3,7 +3,7 @@
 import math
 import statistics
 import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 
 import numpy as np
 from msgspec.structs import replace
@@ -199,6 +199,11 @@ def self_test(
             "this machine makes other examples from the run's data than the founder's: use the founder's "
             "files and library versions"
         )
+    if name := _unlike_table(task, task.founders_table_digests):
+        raise UserError(
+            f"this machine computes other bytes in `{name}` than the founder's: use the founder's library "
+            "versions, or ask for a successor in which that is a buffer of the model"
+        )
     start = task.initial() if initial is None else initial
     for reference, own in zip(calibration.references, _references(task, start, seed), strict=False):
         if not matches(task, own, reference):
@@ -313,12 +318,18 @@ def _check_repeats(
 
 def _check_tables(task: Task, twin: Twin | None) -> None:
     """A batch may read only a few entries of a table, so no gradient shows that the others agree."""
-    theirs = twin.tables if twin else {}
-    if differing := [name for name, own in task.built_table_digests.items() if theirs.get(name, own) != own]:
+    if name := _unlike_table(task, twin.tables if twin else {}):
         raise (Inexact if task.bit_reproducible else Unfaithful)(
-            f"another processor gets other bytes in `{differing[0]}`",
+            f"another processor gets other bytes in `{name}`",
             "make that a buffer of the model, which every peer gets from the founder",
         )
+
+
+def _unlike_table(task: Task, theirs: Mapping[str, str]) -> str | None:
+    """Another release may find other tables, so only those count that both have."""
+    return next(
+        (name for name, own in task.built_table_digests.items() if theirs.get(name, own) != own), None
+    )
 
 
 def with_room_for_noise(calibration: Calibration, step_batches: int) -> Calibration:

@@ -231,14 +231,24 @@ class ScriptTask(TorchTask[nn.Module]):
 
     def row_digests(self, most: int | None = None) -> Iterator[str]:
         for loader in self._loader, self._validation:
-            rows = rows_of(loader)
-            for row in rows[:: 1 + len(rows) // most] if most else rows:
-                try:
-                    with seeded(b"row", self.device):
-                        found = fingerprint(values_in(collate(loader, [row])))
-                except Exception:  # A bad record.
-                    found = ""
-                yield found
+            yield from self._row_digests(loader, rows_of(loader), most)
+
+    def sample_of_rows(self, most: int) -> list[str]:
+        """Digests of some rows that it trains on, whatever their batches and their order."""
+        with seeded(b"rows", self.device):
+            rows = rows_of(self._loader)
+        return list(
+            self._row_digests(self._loader, rows if isinstance(rows, range) else sorted(rows, key=repr), most)
+        )
+
+    def _row_digests(self, loader: DataLoader[Any], rows: Sequence[Any], most: int | None) -> Iterator[str]:
+        for row in rows[:: 1 + len(rows) // most] if most else rows:
+            try:
+                with seeded(b"row", self.device):
+                    found = fingerprint(values_in(collate(loader, [row])))
+            except Exception:  # A bad record.
+                found = ""
+            yield found
 
     def _loss(self, examples: Any) -> Tensor:
         loss: object = self._own_loss(examples)

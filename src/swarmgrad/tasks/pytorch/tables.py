@@ -7,6 +7,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from swarmgrad.crypto.hashing import derive
 from swarmgrad.tasks.custom.reach import Reach
 from swarmgrad.tasks.exact.device_test import fingerprint
 
@@ -21,11 +22,13 @@ def tables_in(reach: Reach, shipped: Iterable[Tensor]) -> dict[str, str]:
     for name, value in reach.objects.values():
         if (table := _as_table(value)) is not None and table.untyped_storage().data_ptr() not in memories:
             tables.setdefault(name, []).append(table)
-    # As a model would round them.
-    return {
-        name: fingerprint(piece.float() for table in each for piece in torch.split(table.reshape(-1), PIECE))
-        for name, each in tables.items()
-    }
+    # Their order may be that of a set, which differs between processes.
+    return {name: derive("tables", *sorted(map(_digest, each))).hex()[:16] for name, each in tables.items()}
+
+
+def _digest(table: Tensor) -> bytes:
+    """As a model would round it."""
+    return fingerprint(piece.float() for piece in torch.split(table.reshape(-1), PIECE)).encode()
 
 
 def _as_table(value: Any) -> Tensor | None:
