@@ -55,6 +55,7 @@ A limit has an argument that no fix is possible.
 
 ## Limits of the design
 
+- [Calls of a single tool that a table wrote as JSON keep their null arguments](formats-read-differently.md)
 - [A leaver took the last copy of the data with it (NE2, BA1, BA7)](leaver-takes-the-last-copy.md)
 - [Enrolment passed for a sign of life, and for a vote (I7, F2)](last-arrival-seats-the-dead.md)
 - [A widened task compares in float32 after a library's cast by `dtype`](single-times-lose-their-digits.md)
