@@ -1,6 +1,6 @@
 """The ledger's rules alone under turnover, without messages. Run it from the repository's root.
 
-    python -m journal.turnover_model MEMBERS BATCH_MS PERCENT_A_MINUTE ATTACK SEED [crews.NAME=VALUE ...]
+    python -m journal.turnover_model MEMBERS BATCH_MS PERCENT_A_MINUTE ATTACK SEED [crews.NAME=VALUE | LOSER]
 
 A block takes 2 s and the slices 4 s. Sleepers come back once a third of the honest sleep.
 """
@@ -8,10 +8,13 @@ A block takes 2 s and the slices 4 s. Sleepers come back once a third of the hon
 import random
 import sys
 from fractions import Fraction
+from functools import partial
 from importlib import import_module
 
+from msgspec.structs import replace
+
 from swarmgrad.node.setup import workload
-from swarmgrad.protocol.rules import tallies
+from swarmgrad.protocol.rules import calls, leaders, roll, tallies
 from swarmgrad.protocol.types.run import Rules
 from tests.protocol import attacks, swarm
 
@@ -50,7 +53,9 @@ class Turnover(swarm.Swarm):
     def shares(self, work):
         draws = random.Random(f"{self.seed} {self.current.number} {work.crew[0]}")
         late = {member for member in work.crew if self.day and not draws.randrange(LAPSES)} - self.hostile
-        return {result: signers - late for result, signers in super().shares(work).items()}
+        asleep, self.asleep = self.asleep, self.asleep | late
+        signed, self.asleep = super().shares(work), asleep
+        return signed
 
     def _tallies(self):
         """As real members do, a crew sends whole sums, and before the deadline only certificates."""
@@ -78,8 +83,19 @@ class Turnover(swarm.Swarm):
         yield from super()._announcements()
 
 
+def _sleepers_as_gaps(state, ring):
+    everybody = sorted(roll.members(state), key=partial(leaders.rank, state.rings.seed))
+    return replace(ring, members=tuple(everybody), guests=frozenset()) if ring.allowance else ring
+
+
+LOSERS = {"no-guests": lambda state, ring: ring, "sleepers-as-gaps": _sleepers_as_gaps}
+
+
 def main(members, batch_ms, percent, attack, seed, *settings):
     for setting in settings:
+        if setting in LOSERS:
+            calls._with_guests = LOSERS[setting]
+            continue
         name, value = setting.split("=")
         module, name = name.split(".")
         value = Fraction(value) if "/" in value else int(value)

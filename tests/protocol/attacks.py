@@ -62,6 +62,17 @@ class Fickle(Attack):
         return (0, 1, swarm.speeds[member])[swarm.now // 20 % 3]
 
 
+class Deserters(Attack):
+    """Those who would make gaps in the newest ring rest, and the others offer themselves for the next."""
+
+    def batch_ms(self, swarm, member):
+        rings = swarm.state.rings
+        ring = rings.call.ring if rings.call else rings.ring
+        if ring is None or not ring.allowance:
+            return swarm.speeds[member] if member % 2 else 0
+        return 0 if member in ring.places and member not in (ring.guests or ()) else swarm.speeds[member]
+
+
 class NoneInMajority(Attack):
     """Where allies are most of a crew they say that its batches fail, so that the honest get the miss."""
 

@@ -5,7 +5,9 @@ import pytest
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import calls, workers
 
+from .attacks import Deserters
 from .bench import Bench
+from .swarm import Swarm
 
 
 def state_times(bench, times):
@@ -101,11 +103,18 @@ def test_a_member_that_gets_a_little_slower_keeps_its_place():
 
 def test_a_member_that_has_vanished_gets_no_crew_and_no_miss():
     bench = Bench(100).begin()
-    for _ in range(3):
+    for _ in range(4):
         bench.commit(seconds=10, voters=range(1, 100))
     bench.commit(*bench.certify_all(), voters=range(1, 100))
     bench.commit(bench.step())
     assert working(bench) == set(range(1, 100)) and not bench.state.workers.scores
+
+
+def test_one_leader_cannot_keep_members_out_of_the_crews_by_hiding_their_votes():
+    bench = Bench(100).begin()
+    bench.commit(*bench.certify_all(), seconds=10, voters=range(67))
+    bench.commit(bench.step(), seconds=10)
+    assert working(bench) == set(range(100))
 
 
 @pytest.mark.parametrize(("batch_ms", "failures"), [(50, 1), (5000, 3)])
@@ -130,6 +139,10 @@ def test_attackers_who_spoil_each_ring_that_is_called_for_force_no_calls():
         called, waiting = waiting, called
         bench.calm_step()
     assert bench.state.rings.calls == 1
+
+
+def test_nor_do_attackers_who_leave_gaps_in_every_new_ring():
+    assert Swarm(100, Deserters()).run(steps=1000, seconds=1800).state.rings.calls <= 2
 
 
 def test_whatever_gain_is_feigned_calls_come_only_one_for_each_rest():

@@ -19,8 +19,8 @@ STEP_MS = 3000
 FAILURE_PERCENT, MOST_STRAIN_PERCENT = 12, 36
 """A try with a failed crew adds one for every two crews to the strain, up to so much. Others take one."""
 MOST_SPARES = 5
-QUIET_TICKS = 1
-"""A member that no block has shown for so long has probably vanished."""
+QUIET_TICKS = 2
+"""A member that no block has shown for so long has probably vanished. One leader could hide it for less."""
 LEEWAYS = 1, Fraction(6, 5), Fraction(3, 2), 2
 """A ring may admit so many times the best pace of a new one, since each member left out makes a gap."""
 
