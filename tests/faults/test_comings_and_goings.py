@@ -321,7 +321,6 @@ def test_the_crew_that_had_no_job_as_the_swarm_slowed_down_is_forgiven_too():
     assert not swarm.view.state.workers.scores
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger cannot tell a crash from a veto")
 def test_a_member_that_crashes_in_two_jobs_trains_again_soon():
     swarm = training(7)
     host = swarm.hosts[3]

@@ -5,7 +5,9 @@ from collections import Counter
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.consensus.pool import Pool
+from swarmgrad.protocol.training.exchange import Exchange
 from swarmgrad.protocol.training.jobs import ComputeSlice, ComputeUpdate, PrepareStep
+from swarmgrad.protocol.training.repeats import Repeats
 from swarmgrad.protocol.types.entries import Tally, TimeUp
 from swarmgrad.protocol.types.training_messages import SliceShare, UpdateProof
 
@@ -60,7 +62,14 @@ def test_a_job_that_was_begun_from_other_parameters_than_the_steps_is_computed_a
     assert 2 in Counter(job.name for host, job, _ in updates if host is victim).values()
 
 
-def test_members_begin_again_if_a_late_job_enters_the_plan_during_a_closing():
+def leave_late_jobs_to_their_crews(monkeypatch):
+    """So that the phase comes to a closing."""
+    monkeypatch.setattr(Repeats, "review", lambda _: None)
+    monkeypatch.setattr(Exchange, "on_majority", lambda *_: None)
+
+
+def test_members_begin_again_if_a_late_job_enters_the_plan_during_a_closing(monkeypatch):
+    leave_late_jobs_to_their_crews(monkeypatch)
     swarm = distant_swarm(20)
     slices, late = jobs_begun(swarm, ComputeSlice), swarm.hosts[swarm.view.crews[0][0]]
     swarm.expect(lambda: swarm.view.plan, 10)
@@ -77,6 +86,7 @@ def test_members_begin_again_if_a_late_job_enters_the_plan_during_a_closing():
 
 def test_a_certificate_that_is_too_late_for_the_plan_costs_no_work(monkeypatch):
     """Members once left the plan for it and then came back, when nobody would send its slices again."""
+    leave_late_jobs_to_their_crews(monkeypatch)
     swarm = distant_swarm(20)
     slices, late = jobs_begun(swarm, ComputeSlice), swarm.hosts[swarm.view.crews[0][0]]
     swarm.expect(lambda: swarm.view.plan, 10)

@@ -1,19 +1,13 @@
-"""A share that comes after the plan does not make a veto free."""
+"""A share that comes after the plan spares its signer a miss, but the veto has gained nothing."""
 
 import pytest
 
 from swarmgrad.lab.attacks.skirmish import Skirmish
-from swarmgrad.protocol.rules import workers
 
 
 @pytest.mark.parametrize("peers", [8, 20])
-def test_attackers_that_sign_after_the_plan_are_benched_and_keep_no_batch_out(peers):
+def test_attackers_that_sign_after_the_plan_keep_no_batch_out_of_any_step(peers):
     skirmish = Skirmish("straggle", peers, steps=20, floats=10_000).run()
-    view = skirmish.checker.view
-    short = [step for step, (_, batches) in skirmish.applied.items() if batches < peers]
-    scores, benched = view.state.workers.scores, workers.benched(view.rules, view.state)
-    assert benched and scores.keys() <= skirmish.attackers
-    assert (
-        len(short) <= sum(scores.values()) <= 2 * len(skirmish.attackers)
-        and not view.state.training.queue.returned
-    )
+    state = skirmish.checker.view.state
+    assert all(batches == peers for _, batches in skirmish.applied.values())
+    assert state.workers.scores.keys() <= skirmish.attackers and not state.training.queue.returned

@@ -179,7 +179,9 @@ class Bench:
     def close(self, phase="jobs"):
         """Let the deadline pass, and make blocks until that phase has closed."""
         subject = self.current.number, phase
-        if self.current.phase == phase:
-            self.commit(self.time_up(phase))
+        while (
+            self.current and (self.current.number, self.current.phase) == subject and not self.current.closing
+        ):
+            self.commit(self.time_up(self.current.deadline))
         while self.current and (self.current.number, self.current.phase) == subject:
             self.commit()

@@ -10,6 +10,8 @@ from collections import Counter
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import clock, ledger, odds, standing, tallies
 from swarmgrad.protocol.rules.events import Conviction, LeftOut
+from swarmgrad.protocol.training import helpers
+from swarmgrad.protocol.training.attempt import OVERTIMES
 from swarmgrad.protocol.types.entries import Announcement, Step, Tally, TimeUp
 
 from .bench import Bench, true_result
@@ -17,6 +19,7 @@ from .bench import Bench, true_result
 WAIT_SECONDS = 2
 """About how long a vector travels. The deadlines are multiples of it."""
 LOST_ROUND_SECONDS = 2
+GRACE_SECONDS = 1
 
 
 class Attack:
@@ -132,7 +135,21 @@ class Swarm(Bench):
                 results = [self.faulty.get(member, self.honest_result)(work)]
             for result in results:
                 signed.setdefault(result, set()).add(member)
+        true = self.honest_result(work)
+        for helper in self._helpers(work, signed.get(true, set())) if true.kind != "missing" else ():
+            signed.setdefault(self.faulty.get(helper, self.honest_result)(work), set()).add(helper)
         return signed
+
+    def _helpers(self, work, signers):
+        """The honest neighbours that have repeated the job by now. Each turn of them takes a job's time."""
+        current, asked, done = self.current, set(), set()
+        job_seconds = len(work.job.batches) * current.pace_ms / 1000
+        turns = int((self.now - self.phase_began - GRACE_SECONDS) // job_seconds) - 1
+        for _ in range(turns if current.has_helpers else 0):
+            if not current.ring.is_enough(signers | done, current.least):
+                asked.update(helpers.nearest(current, work.crew, signers | done, asked))
+                done = (asked & self.awake) - self.hostile
+        return sorted(m for m in done if self.speeds[m] <= current.pace_ms)
 
     def honest_result(self, work):
         return true_result(work.name)
@@ -149,7 +166,8 @@ class Swarm(Bench):
         if current.phase == "exchange":
             return 8 * WAIT_SECONDS * (1 + self.training.setbacks)
         batches = max(len(work.job.batches) for work in current.works)
-        return (WAIT_SECONDS + 1.1 * batches * current.pace_ms / 1000) * (1 + self.training.setbacks)
+        usual = (WAIT_SECONDS + 1.1 * batches * current.pace_ms / 1000) * (1 + self.training.setbacks)
+        return usual * (1 + OVERTIMES / 2 if current.has_overtime else 1)
 
     def _conclusions(self, voting):
         current, elapsed = self.current, self.now - self.phase_began
@@ -161,7 +179,7 @@ class Swarm(Bench):
                 by_crews = signers.issuperset(member for crew in current.crews for member in crew)
                 yield self.step(None if by_crews else signers, voting)
         if current and not current.closing and elapsed > self.deadline():
-            yield self.time_up(current.phase, voting)
+            yield self.time_up(current.deadline, voting)
 
     def _signs_slices(self, member):
         if member in self.hostile:

@@ -62,12 +62,13 @@ def test_whoever_keeps_a_failure_from_its_certificate_gets_a_miss(blocker):
     assert bench.state.workers.scores.keys() == set(work.crew if lies else [hostile])
 
 
-def test_allies_that_lead_in_a_row_cannot_keep_the_honest_on_the_bench():
-    swarm = in_a_row(34, Ambush())
+@pytest.mark.parametrize("revision", [1, 2])
+def test_allies_that_lead_in_a_row_cannot_keep_the_honest_on_the_bench(revision):
+    swarm = in_a_row(34, Ambush(), revision=revision)
     for _ in range(260):
         swarm.run(steps=1, seconds=10_000)
         assert worst_score(swarm, swarm.honest) < workers.BENCH_SCORE
-    assert swarm.most_failed, "no ambush has spoilt a try"
+    assert bool(swarm.most_failed) == (revision == 1), "an ambush spoils a try only if it has no helpers"
 
 
 def test_entries_cannot_spin_the_leaders_order():
@@ -260,9 +261,16 @@ class Steer(Attack):
         return Outvote().results(swarm, member, work) if is_unwelcome else [true_result(work.name)]
 
 
-def test_vetoes_of_unwelcome_batches_never_add_up_to_the_pull_of_one_step():
+def test_vetoes_keep_no_batch_out_of_its_step():
+    swarm = in_a_row(20, Steer())
+    for step in range(1, 101):
+        swarm.state.workers.scores.clear()
+        assert swarm.run(steps=1, seconds=200).counted.keys() == set(range(20 * step))
+
+
+def test_vetoes_of_unwelcome_batches_never_add_up_to_the_pull_of_one_step_at_revision_1():
     """The test forgives each miss at once, so that the attackers are never benched."""
-    swarm, delayed = in_a_row(20, Steer()), set()
+    swarm, delayed = in_a_row(20, Steer(), revision=1), set()
     for _ in range(100):
         swarm.state.workers.scores.clear()
         swarm.run(steps=1, seconds=200)

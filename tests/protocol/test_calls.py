@@ -173,7 +173,7 @@ def test_such_a_member_cannot_set_a_deadline_of_years():
 
 
 @pytest.mark.parametrize("leaves_first", [True, False])
-def test_a_member_that_stops_politely_during_its_job_gets_one_miss(leaves_first):
+def test_a_member_that_stops_politely_during_its_job_gets_a_miss_only_if_it_says_so_too_late(leaves_first):
     bench = Bench(60).begin()
     work = bench.current.works[0]
     leaver, *mates = work.crew
@@ -184,7 +184,7 @@ def test_a_member_that_stops_politely_during_its_job_gets_one_miss(leaves_first)
     bench.commit(bench.announcement(leaver, attendance="away"))
     if leaves_first:
         bench.close()
-    assert bench.state.workers.scores == {leaver: 1}
+    assert bench.state.workers.scores == ({} if leaves_first else {leaver: 1})
 
 
 def test_an_outage_of_the_data_spends_no_odds():

@@ -145,7 +145,8 @@ def test_whatever_is_signed_and_accepted_leaves_a_ledger_that_goes_on(name):
         if pending := bench.state.amendments.pending:
             bench.commit(*(bench.announcement(m, batch_ms=9, consent=pending.name) for m in range(7)))
         tries = bench.training.tries
-        bench.commit(bench.time_up(bench.current.phase), strict=False)
+        for _ in "jobs", "overtime":
+            bench.commit(bench.time_up(bench.current.deadline), strict=False)
         for _ in range(4):
             bench.commit(seconds=3600)
         if bench.view.plan:

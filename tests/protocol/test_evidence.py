@@ -9,6 +9,7 @@ from swarmgrad.crypto.keys import Identity, Verifier
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import ledger, standing, workers
 from swarmgrad.protocol.rules.events import Conviction
+from swarmgrad.protocol.rules.state import Lapse
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.entries import Result
 from swarmgrad.protocol.types.records import encode
@@ -154,6 +155,7 @@ def test_the_bench_holds_the_worst_and_leaves_an_honest_majority_free():
     bench = Bench(20).begin()
     state = bench.state.draft()
     state.workers.scores = {1: 5, 2: 2, 3: 2, 4: 2, 5: 1}
+    state.workers.lapses = dict.fromkeys(state.workers.scores, Lapse(state.training.step))
     assert workers.benched(bench.view.rules, state) == [1, 4, 3]
     state.workers.ready = dict.fromkeys(range(8), 1000)
     assert workers.benched(bench.view.rules, state) == [1]

@@ -13,6 +13,7 @@ from swarmgrad.protocol.consensus.pacemaker import patience
 from swarmgrad.protocol.effects import Send
 from swarmgrad.protocol.rules import closing, leaders, ledger
 from swarmgrad.protocol.rules.clock import MIN_TICK_SECONDS
+from swarmgrad.protocol.training.repeats import Repeats
 from swarmgrad.protocol.types.blocks import decode_block
 from swarmgrad.protocol.types.commits import Proposal, Vote
 from swarmgrad.protocol.types.entries import Profile, Tally
@@ -157,6 +158,7 @@ def test_the_leaders_of_a_closing_propose_at_once_what_the_last_one_has_left_out
         return build(view, round, parent, seconds, kept)
 
     monkeypatch.setattr(ledger, "build", censored)
+    monkeypatch.setattr(Repeats, "review", lambda _: None)  # The late job must come to a closing.
     swarm.pause(swarm.hosts[swarm.view.leaders[-1]])
     swarm.expect(lambda: closing.is_under_way(swarm.view.state))
     height = swarm.view.height

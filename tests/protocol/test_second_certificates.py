@@ -25,6 +25,10 @@ def show(swarm, members, root, signers):
     """Give these members a certificate of the first job, which the ledger never sees."""
     work, number = swarm.current.works[0], swarm.current.number
     proof = UpdateProof(number, 0, root, swarm.shares_of(signers, number, work.name, Result("root", root)))
+    hear = swarm.hear
+    swarm.hear = lambda sender, view, entries, endorsed: hear(
+        sender, view, [entry for entry in entries if getattr(entry, "signed", None) != proof.signed], endorsed
+    )
     for member in members:
         swarm.at(swarm.now + 0.05, member.act, member.receive, signers[0], proof, None)
 

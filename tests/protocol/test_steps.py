@@ -66,8 +66,8 @@ def test_shares_add_up_across_blocks_and_overlapping_tallies():
     assert bench.current.works[0].certified
 
 
-def test_another_crew_cannot_sign_for_a_job():
-    bench = Bench(20).begin()
+def test_another_crew_cannot_sign_for_a_job_at_revision_1():
+    bench = Bench(20, revision=1).begin()
     with pytest.raises(Invalid, match="without news"):
         bench.commit(bench.tally(bench.current.works[0].name, bench.current.works[1].crew))
 

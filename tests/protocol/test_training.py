@@ -210,14 +210,14 @@ def test_members_take_offers_again_from_those_that_were_late_once():
     assert steps_per_second(swarm, 2) > 0.9 * steps_per_second(warm(20), 2)
 
 
-def test_the_next_crews_add_up_a_failed_crews_column_without_a_wait(monkeypatch):
+def test_the_helpers_of_a_job_add_up_its_crews_column_without_a_wait(monkeypatch):
     swarm = warm(20)
     tries = swarm.training.tries
     monkeypatch.setattr(Columns, "widen", lambda _: None)
     swarm.run(steps=1, seconds=60)
     swarm.members[swarm.view.crews[0][0]].is_up = False
     steps_per_second(swarm, 1)
-    assert swarm.training.tries == tries + 2 and swarm.training.last_step.batches < 20
+    assert swarm.training.tries == tries + 2 and swarm.training.last_step.batches == 20
 
 
 def test_slow_machines_are_left_out_of_the_crews_and_still_get_the_slices():

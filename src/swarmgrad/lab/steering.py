@@ -1,7 +1,7 @@
 """Runs a simulated swarm under a coalition that never lies, and measures how far its choices move the model.
 
-A crew's update counts only with its attackers' signatures, so they can choose which updates a step holds.
-The batches that they leave out come back in a later step, and are rounded afresh there.
+The attackers veto the jobs that they dislike. At revision 1 a step then goes on without those, whose batches
+come back later and are rounded afresh. From revision 2 helpers repeat them, and `regrouping` is what is left.
 """
 
 from collections import deque
@@ -16,7 +16,8 @@ from unittest.mock import patch
 import numpy as np
 
 from swarmgrad.lab.attacks import drift_direction
-from swarmgrad.lab.attacks.base import Scene, Unprovable
+from swarmgrad.lab.attacks.base import Scene
+from swarmgrad.lab.attacks.crews import Straggle
 from swarmgrad.lab.attacks.harness import parts_of
 from swarmgrad.lab.promises import BrokenPromise, Checker
 from swarmgrad.lab.records import simulated_records
@@ -29,7 +30,8 @@ from swarmgrad.numeric.model import Model
 from swarmgrad.numeric.specs import OptimizerSpec, Precision, Span
 from swarmgrad.protocol.core_jobs import Job
 from swarmgrad.protocol.quorums import most_hostile
-from swarmgrad.protocol.rules import order, tries, workers
+from swarmgrad.protocol.rules import order, revisions, tries, workers
+from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.training.jobs import ComputeUpdate
 from swarmgrad.protocol.types.jobs import Update, UpdateJob
 from swarmgrad.protocol.types.run import FULL_EFFORT, PeerId, Rules, TaskSpec
@@ -57,13 +59,16 @@ class Tactic:
     """It acts only on this share of its chances, the best ones, since each veto costs a miss."""
     unbenched: bool = False
     """The bench is switched off. That bounds what attackers gain while honest members fill it."""
+    straggles: bool = False
+    """They sign the true root once the plan is fixed. Otherwise they say that they could not compute it."""
 
 
 class _Coalition:
     def __init__(self, tactic: Tactic) -> None:
-        self._tactic, self._gains = tactic, deque[float](maxlen=200)
+        self.tactic, self._gains = tactic, deque[float](maxlen=200)
         self._decided = -1
         self.vetoed: Sequence[UpdateJob] = ()
+        self.attempts = 0
         self.offers: dict[frozenset[Update], float] = {}
         """How much farther each plan that it could bring about leans than the plan without any veto."""
 
@@ -90,7 +95,7 @@ class _Coalition:
                 for at, name in enumerate(plan.slice_names(view.domain.run_id))
             ]
             aggregate = codec.aggregate(slices, model.radii.published(codec, run.optimizer))
-            if self._tactic.aim == "rounding":
+            if self.tactic.aim == "rounding":
                 aggregate -= sum(true[job] * np.float32(len(job.batches) / plan.divisor) for job in kept)
             return float(aggregate @ direction)
 
@@ -101,25 +106,33 @@ class _Coalition:
         self.offers |= {frozenset(updates_without(each)): lean - leans[()] for each, lean in leans.items()}
         best = max(leans, key=leans.__getitem__)
         self._gains.append(gain := leans[best] - leans[()])
-        self.vetoed = best if gain >= np.quantile(self._gains, 1 - self._tactic.choosy) else ()
+        self.vetoed = best if gain >= np.quantile(self._gains, 1 - self.tactic.choosy) else ()
+        self.attempts += len(self.vetoed)
 
 
-class _Steer(Unprovable):
+class _Steer(Straggle):
     coalition: _Coalition
+    straggles: bool
 
     def gradient(self, honest: Vector, scene: Scene) -> Vector:
         self.coalition.decide(scene)
         return honest
 
+    def signs_update(self, work: Work) -> bool:
+        return not (self.straggles and self._vetoes(work))
+
     def result(self, job: Job[Any], result: Any) -> Any:
-        """They say that they could not compute the job. If one of them is enough, the rest spare a miss."""
-        attempt, work = self.attempt, self.work
-        if not (isinstance(job, ComputeUpdate) and job.job in self.coalition.vetoed and attempt and work):
-            return result
-        scores = self.ctx.view.state.workers.scores
-        chosen = min(self.allies.intersection(work.crew), key=lambda ally: (scores.get(ally, 0), ally))
-        is_needed = chosen == self.ctx.me or attempt.ring.is_enough(set(work.crew) - {chosen}, attempt.least)
-        return None if is_needed else result
+        is_mine = isinstance(job, ComputeUpdate) and self.work and self.work.job == job.job
+        if is_mine and self.work and not self.straggles and self._vetoes(self.work):
+            return None
+        return super().result(job, result)
+
+    def _vetoes(self, work: Work) -> bool:
+        """If one ally is enough for that, the rest spare themselves a miss."""
+        if not (self.attempt and work.job in self.coalition.vetoed):
+            return False
+        others = set(work.crew) - {min(self.allies.intersection(work.crew), key=self.misses_of)}
+        return self.is_my_turn(work.crew) or self.attempt.ring.is_enough(others, self.attempt.least)
 
 
 class Shift(NamedTuple):
@@ -141,7 +154,10 @@ class Shift(NamedTuple):
 
 
 class Steering(NamedTuple):
+    attempts: int
+    """The jobs that the coalition has vetoed."""
     vetoes: int
+    """Those of them that their steps have lacked."""
     shifts: dict[str, Shift]
     """Of the aggregate's sum, and of the model under each optimizer, as the steady bias that would match it.
 
@@ -152,12 +168,12 @@ class Steering(NamedTuple):
 
 
 def _train(
-    peers: int, steps: int, coalition: _Coalition, precision: Precision, seed: int, length: int
+    peers: int, steps: int, coalition: _Coalition, precision: Precision, seed: int, length: int, revision: int
 ) -> Simulation:
     hostile = frozenset(map(PeerId, range(1, 1 + most_hostile(peers))))
-    profiles = [Profile() for _ in range(peers)]
+    profiles = [Profile(revision=revision) for _ in range(peers)]
     for peer in hostile:
-        profiles[peer].parts = parts_of(lambda: _Steer(coalition), 1, hostile)
+        profiles[peer].parts = parts_of(lambda: _Steer(coalition, coalition.tactic.straggles), 1, hostile)
     sizes = workload.for_swarm(Rules(), TaskSpec("synthetic", local_steps=length), peers)
     rules, options = Rules(workload=sizes), PURE_NOISE | {"local_steps": length}
     planned = ENDLESS if length > 1 else steps  # A falling rate would make later rounds shorter.
@@ -188,11 +204,12 @@ def measure(
     precision: Precision | None = None,
     seed: int = 0,
     local_steps: int = 1,
+    revision: int = revisions.KNOWN,
 ) -> Steering:
     """With several `local_steps`, each crew computes one round, and shifts are in deviations of a round."""
     coalition, chosen = _Coalition(tactic), list[float]()
     with patch.object(workers, "BENCH_SCORE", inf) if tactic.unbenched else nullcontext():
-        swarm = _train(peers, steps, coalition, precision or Precision(), seed, local_steps)
+        swarm = _train(peers, steps, coalition, precision or Precision(), seed, local_steps, revision)
         run, direction = swarm.run, drift_direction(swarm.run)
         steered, unchosen, leans, vetoes = list[Vector](), list[Vector](), list[float](), 0
         for record in simulated_records(swarm).steps():
@@ -216,4 +233,4 @@ def measure(
             np.array([*_moves(spec, each, direction)]) for each in (steered, unchosen, biased)
         )
         shifts[name] = Shift.of((moved - calm) * PROBING_BIAS / (probed - calm).mean())
-    return Steering(vetoes, shifts, Shift.of([gain / deviation for gain in chosen]))
+    return Steering(coalition.attempts, vetoes, shifts, Shift.of([gain / deviation for gain in chosen]))

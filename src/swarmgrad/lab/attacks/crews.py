@@ -33,8 +33,10 @@ class Withholder(Unprovable):
 
     def is_my_turn(self, group: Collection[PeerId]) -> bool:
         """One ally is enough to break a group. The one with the fewest misses does, to stay off the bench."""
-        scores = self.ctx.view.state.workers.scores
-        return self.ctx.me == min(self.allies.intersection(group), key=lambda m: (scores.get(m, 0), m))
+        return self.ctx.me == min(self.allies.intersection(group), key=self.misses_of)
+
+    def misses_of(self, ally: PeerId) -> tuple[int, PeerId]:
+        return self.ctx.view.state.workers.scores.get(ally, 0), ally
 
     def sends(self, send: Send) -> Iterable[Send]:
         if isinstance(send.message, UpdateShare) and self.work and not self.signs_update(self.work):
@@ -70,7 +72,7 @@ class Shirk(Idle):
 
 
 class Straggle(Withholder):
-    """Breaks its crew, and signs the true root once the plan is fixed, to get its miss back."""
+    """Breaks its crew, and signs the true root once the plan is fixed, so as to get no miss."""
 
     def start(self) -> None:
         self._computed = b"", b""
@@ -85,9 +87,9 @@ class Straggle(Withholder):
 
     def wants(self, wants: Wants) -> Wants:
         kept, (name, root), work = super().wants(wants), self._computed, self.work
-        if not (
-            self.attempt and work and work.name == name and self.ctx.me in work.missed - has_signed(work)
-        ):
+        if not (self.attempt and self.attempt.plan and work and work.name == name):
+            return kept
+        if self.ctx.me in has_signed(work):
             return kept
         late = self.sign_result(self.attempt.number, name, Result("root", root))
         return kept._replace(entries=[late, *kept.entries])

@@ -24,6 +24,7 @@ from swarmgrad.protocol.types.entries import Entry, Result, Tally
 from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.records import Record
 from swarmgrad.protocol.types.run import PeerId
+from swarmgrad.protocol.types.training_messages import Plea
 from swarmgrad.tasks.base import Vector
 
 REMEMBERED_LIES = 8
@@ -108,7 +109,8 @@ class HostilePeer(Peer):
             self._relay(each)
 
     def _receive(self, sender: PeerId, message: Record, blob: Blob | None) -> None:
-        if sender == self.ctx.me or self.attack.hears(fx.Received(sender, message, blob)):
+        is_heard = sender == self.ctx.me or self.attack.hears(fx.Received(sender, message, blob))
+        if is_heard and not (isinstance(message, Plea) and self.attack is not self._honest):
             super()._receive(sender, message, blob)
 
     def _review(self, height: Height) -> None:

@@ -173,6 +173,6 @@ class Pool:
         if after.training.published != before.training.published:
             return True
         if current and before.training.current:
-            return current.phase != before.training.current.phase
+            return current.deadline != before.training.current.deadline
         # While no crew can be cut, a member that gets ready may be the one that is missing.
         return self._has_newly_ready and course.may_train(self._view.rules, after)

@@ -13,10 +13,18 @@ from swarmgrad.protocol.types.entries import TimeUp
 
 def enter_time_up(draft: Draft, entry: TimeUp) -> None:
     subject = draft.state.training.current
-    if subject is None or subject.closing or (entry.phase, entry.number) != (subject.phase, subject.number):
+    if (
+        subject is None
+        or subject.closing
+        or (entry.phase, entry.number) != (subject.deadline, subject.number)
+    ):
         raise Invalid("a deadline of nothing that is open")
     draft.check_quorum(entry.signed, draft.domain.time_up(entry.phase, entry.number))
-    subject.closing = Closing()
+    if entry.phase == "jobs" and subject.has_helpers:
+        # The block shows all members which jobs are late.
+        subject.has_overtime = True
+    else:
+        subject.closing = Closing()
 
 
 def is_under_way(state: State) -> bool:

@@ -8,7 +8,7 @@ from fractions import Fraction
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from swarmgrad.protocol.rules import clock, filling, pace
+from swarmgrad.protocol.rules import clock, filling, pace, tallies
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.ring import Ring
 from swarmgrad.protocol.rules.state import State, Try
@@ -66,7 +66,7 @@ def paced_like(draft: Draft, ring: Ring, new: Ring, free: dict[PeerId, int], lea
 def learn(state: State, attempt: Try) -> None:
     """Call this when a try is over."""
     if state.revision >= 2 and attempt.ring.allowance:
-        has_failed = any(work.certified is None for work in attempt.works)
+        has_failed = not all(tallies.is_delivered(attempt, work) for work in attempt.works)
         strain = (state.rings.strain or 0) + (
             min(FAILURE_PERCENT, len(attempt.works) // 2) if has_failed else -1
         )

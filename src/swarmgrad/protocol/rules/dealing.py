@@ -4,7 +4,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from swarmgrad.numeric.pieces import Shape
-from swarmgrad.protocol.rules import calls, filling, queue, steps
+from swarmgrad.protocol.rules import calls, filling, queue, steps, width
 from swarmgrad.protocol.rules.crews import spares, within_pace
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.ring import Crew, Ring
@@ -31,6 +31,7 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
     suspects = frozenset[PeerId]().union(*(work.missed for work in disputes))
     if not (crews := ring.cut(working.keys() - suspects, least, slack) or ring.cut(working, least, slack)):
         return None
+    crews = width.limit(draft, ring, crews, least)
     trials = [
         Work(work.job, work.name, crew, is_trial=True)
         for work, crew in zip(disputes, crews[::-1], strict=False)
@@ -46,6 +47,7 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
         pace_ms=min(max(working.values()), ring.longest_ms),
         crews=tuple(crews),
         columns=min(len(crews), Shape.of(draft.run.calibration.floats, 1).pieces),
+        width=training.width.crews if training.width else UNSET,
         works=works + trials,
         misses=UNSET if draft.state.revision < 2 else {},
     )

@@ -30,4 +30,7 @@ def next_work(view: View, member: PeerId) -> Work | None:
 def is_due(view: View, member: PeerId, name: bytes) -> bool:
     """Whether the member has a reason to ask for this batch now."""
     works = [*(work for each in evidence.open_tries(view.state) for work in each.works), *_foreseen(view)]
-    return any(name in batches_of(view.run, work.job) for work in works if member in work.crew)
+    dealt = [work for work in works if member in work.crew]
+    if (current := view.state.training.current) and current.has_helpers and member in current.members:
+        dealt += [work for work in current.works if not work.certified]
+    return any(name in batches_of(view.run, work.job) for work in dealt)

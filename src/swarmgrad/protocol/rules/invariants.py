@@ -29,6 +29,7 @@ def claims(state: State) -> Claims:
         *(roll.former, roll.banned, roll.census.members),
         *(state.last_voters, state.seats.voters, state.next_seats.voters),
         *(workers.ready, workers.scores, workers.notices, workers.amends or (), workers.credit),
+        workers.lapses or (),
         *(tally.signed.signers for tally in (roll.exhibits or {}).values()),
         *(ring.members for ring in rings if ring),
     )

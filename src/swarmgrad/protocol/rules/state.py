@@ -9,7 +9,7 @@ from swarmgrad.protocol.rules import odds
 from swarmgrad.protocol.rules.ring import Crew, Ring
 from swarmgrad.protocol.types.amendments import Edition, Motion
 from swarmgrad.protocol.types.blocks import StepRecord
-from swarmgrad.protocol.types.entries import Profile, Result, Tally
+from swarmgrad.protocol.types.entries import Deadline, Profile, Result, Tally
 from swarmgrad.protocol.types.jobs import Plan, UpdateJob
 from swarmgrad.protocol.types.run import Member, PeerId
 
@@ -114,11 +114,20 @@ class Notice(NamedTuple):
     """Those that have not lapsed."""
 
 
+class Lapse(NamedTuple):
+    step: int
+    """That of the member's last miss, from which any term on the bench counts."""
+    delivered: int = 0
+    """The jobs that it has delivered since it last got or lost a miss."""
+
+
 class Workers(Part, kw_only=True):
     ready: dict[PeerId, int] = {}
     """The members that offer to train, with their milliseconds for a batch."""
     scores: dict[PeerId, int] = {}
     """Their misses that have not been forgiven yet."""
+    lapses: dict[PeerId, Lapse] | UnsetType = UNSET
+    """Of the members with misses. Revision 1 keeps none."""
     forgiven_step: int = 0
     notices: dict[PeerId, Notice] = {}
     amends: dict[PeerId, int] | UnsetType = UNSET
@@ -183,10 +192,13 @@ class Try(Part, kw_only=True):
     crews: tuple[Crew, ...]
     columns: int
     """The vector is cut into so many, and each of the first crews adds up one."""
+    width: int | UnsetType = UNSET
+    """The most crews that it could have had."""
     works: list[Work]
     plan: Plan | None = None
     roots: dict[bytes, bytes] = {}
     """The certified root of each update and slice, by the name of its job."""
+    has_overtime: bool | UnsetType = UNSET
     closing: Closing | None = None
     misses: dict[PeerId, bytes] | UnsetType = UNSET
     """Who has got a miss in this try, with the root whose certificate would take it back, if there is one.
@@ -195,6 +207,22 @@ class Try(Part, kw_only=True):
     """
     exhibits: tuple[Tally, ...] | UnsetType = UNSET
     """The roots that members have signed at their last chance."""
+
+    @property
+    def deadline(self) -> Deadline | None:
+        """The one that is to pass next."""
+        if self.phase == "jobs":
+            return "overtime" if self.has_overtime else "jobs"
+        return "exchange" if self.phase == "exchange" else None
+
+    @property
+    def members(self) -> frozenset[PeerId]:
+        return frozenset[PeerId]().union(*self.crews)
+
+    @property
+    def has_helpers(self) -> bool:
+        """Whether the members of other crews may repeat a job, which they could not at revision 1."""
+        return self.misses is not UNSET and len(self.crews) > 1
 
 
 class Queue(Part, kw_only=True):
@@ -226,6 +254,13 @@ class Queue(Part, kw_only=True):
     """The ledger's time at the first of those failures, and from then to the last."""
 
 
+class Width(NamedTuple):
+    crews: int
+    """The most that a try has."""
+    paid_at: int
+    """The step at which all changes of that number are paid for."""
+
+
 class Training(Part, kw_only=True):
     step: int
     last_step: StepRecord | None = None
@@ -245,6 +280,7 @@ class Training(Part, kw_only=True):
     current: Try | None = None
     previous: Try | None = None
     """The last try with crews before the present one. Its shares can still convict."""
+    width: Width | UnsetType = UNSET
     setbacks: int = 0
     """The tries that crews have failed since the last step."""
     ending: Literal["finished", "failed"] | None = None

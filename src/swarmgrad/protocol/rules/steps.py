@@ -68,9 +68,9 @@ def enter(draft: Draft, step: Step) -> None:
     queue.count(training, plan.batches)
     credit, counted = draft.state.workers.credit, {update.job for update in plan.updates}
     for work in attempt.works:
-        for signer in (
-            tallies.signers_of(work, work.certified) if work.job in counted and not work.is_trial else ()
-        ):
+        # Helpers earn nothing, since anybody can copy a root into a certificate.
+        signers = tallies.signers_of(work, work.certified).intersection(work.crew)
+        for signer in signers if work.job in counted and not work.is_trial else ():
             credit[signer] = credit.get(signer, 0) + len(work.job.batches)
             standing.count_job(draft.state, signer)
 

@@ -10,6 +10,9 @@ from swarmgrad.protocol.types.entries import Result, Tally
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
 
+LATE = Result("missing", b"\0")
+"""The word of a member that is there, but slower than its job's helpers. It certifies nothing."""
+
 
 def enter(draft: Draft, tally: Tally) -> None:
     """A tally must add a signer to a job of the present try, or else convict somebody."""
@@ -47,20 +50,46 @@ def has_signed(work: Work) -> frozenset[PeerId]:
     return frozenset[PeerId]().union(*(claim.signers for claim in work.claims))
 
 
+def is_delivered(attempt: Try, work: Work) -> bool:
+    """Whether the crew's own shares certify its job, with no need of a helper."""
+    return attempt.ring.is_enough(signers_of(work, work.certified).intersection(work.crew), attempt.least)
+
+
 def _work_that_gains(attempt: Try, tally: Tally, signers: frozenset[PeerId]) -> int | None:
-    """A member may join any result that its crew has signed, but can bring in only its first one itself."""
-    for at, work in enumerate(attempt.works):
-        if work.name == tally.job and signers.issubset(work.crew):
-            known = signers_of(work, tally.result) or has_signed(work)
-            return None if signers <= known else at
-    return None
+    """A member may join any result that its crew has signed, but can bring in only its first one itself.
+
+    Helpers count only in the tally that completes a certificate, so they cannot grow the state at will. They
+    count only for a root, or liars could certify the passing trouble of one honest machine.
+    """
+    named = [at for at, work in enumerate(attempt.works) if work.name == tally.job]
+    # After a failed try, a trial may repeat a job that another crew has been dealt again.
+    at = max(named, key=lambda at: len(signers.intersection(attempt.works[at].crew)), default=None)
+    if at is None:
+        return None
+    work = attempt.works[at]
+    may_help = attempt.has_helpers and tally.result.kind == "root" and signers <= attempt.members
+    if not (signers.issubset(work.crew) or may_help):
+        return None
+    known = signers_of(work, tally.result) or has_signed(work)
+    is_news = not known.issuperset(signers.intersection(work.crew))
+    return (
+        at if is_news or (attempt.has_helpers and _certifies(attempt, work, tally.result, signers)) else None
+    )
+
+
+def _certifies(attempt: Try, work: Work, result: Result, signers: frozenset[PeerId]) -> bool:
+    if work.certified or (attempt.has_helpers and result == LATE):
+        return False
+    return attempt.ring.is_enough(signers | signers_of(work, result), attempt.least)
 
 
 def _add(draft: Draft, attempt: Try, at: int, result: Result, signers: frozenset[PeerId]) -> None:
     work = attempt.works[at]
-    claim = Claim(result, signers | signers_of(work, result))
+    certifies = _certifies(attempt, work, result, signers)
+    claim = Claim(
+        result, (signers if certifies else signers.intersection(work.crew)) | signers_of(work, result)
+    )
     claims = (*(other for other in work.claims if other.result != result), claim)
-    certifies = work.certified is None and attempt.ring.is_enough(claim.signers, attempt.least)
     attempt.works[at] = replace(work, claims=claims, certified=result if certifies else work.certified)
     if certifies and result.kind == "root":
         evidence.settle(draft, attempt, work.name, result.value)

@@ -14,7 +14,7 @@ from swarmgrad.protocol.types.run import PeerId, Run
 def fix_plan_if_complete(draft: Draft) -> None:
     """This follows each tally, so that one block can hold both the last tallies and the step."""
     attempt = draft.state.training.current
-    if not (attempt and attempt.phase == "jobs" and all(map(_is_settled, attempt.works))):
+    if not (attempt and attempt.phase == "jobs" and all(_is_settled(attempt, w) for w in attempt.works)):
         return
     # A try that is about to fail waits for its deadline, or a task that is not exact would spin the ledger.
     if all(work.certified for work in attempt.works) or any(map(_counts, attempt.works)):
@@ -22,8 +22,10 @@ def fix_plan_if_complete(draft: Draft) -> None:
         _fix_plan(draft, attempt)
 
 
-def _is_settled(work: Work) -> bool:
-    """Once its whole crew has signed roots, no honest member has anything to add."""
+def _is_settled(attempt: Try, work: Work) -> bool:
+    """Without helpers, no honest member has anything to add once the whole crew has signed roots."""
+    if attempt.has_helpers and not work.is_trial:
+        return work.certified is not None
     signed = frozenset[PeerId]().union(
         *(claim.signers for claim in work.claims if claim.result.kind == "root")
     )
@@ -56,8 +58,9 @@ def _divisor(run: Run, attempt: Try) -> int:
     workload, opened_at_revision_1 = run.rules.workload, attempt.misses is UNSET
     if opened_at_revision_1 or not run.task.has_rounds:
         return workload.step_batches
-    usual = attempt.ring.cut(set[PeerId]().union(*attempt.crews), attempt.least, run.rules.slack)
-    return min(workload.step_batches, max(len(usual), len(attempt.crews)) * workload.job_batches)
+    usual = attempt.ring.cut(attempt.members, attempt.least, run.rules.slack)
+    crews = max(min(len(usual), attempt.width or len(usual)), len(attempt.crews))
+    return min(workload.step_batches, crews * workload.job_batches)
 
 
 def conclude(draft: Draft) -> bool:
@@ -73,6 +76,8 @@ def conclude(draft: Draft) -> bool:
     if attempt.phase in ("jobs", "exchange"):
         return False
     _return_batches(draft, attempt)
+    if attempt.misses is not UNSET:
+        _review_crews(draft.state, attempt)
     if attempt.phase == "stepped":
         training.setbacks = 0
     elif not all(
@@ -87,14 +92,34 @@ def conclude(draft: Draft) -> bool:
 def _give_misses(state: State, attempt: Try) -> None:
     for at, work in enumerate(attempt.works):
         if work.certified is None:
-            missed = frozenset(work.crew) - _excused(work)
-            roots = [claim for claim in work.claims if claim.result.kind == "root"]
-            signed = {member: claim.result.value for claim in roots for member in claim.signers}
-            for member in missed:
-                workers.give_miss(state, member, signed.get(member, b""))
-            workers.stand_down(state, missed - tallies.has_signed(work))
-            attempt.works[at] = replace(work, missed=missed)
-    workers.forgive_if_common(state, set[PeerId]().union(*attempt.crews), attempt.ring.hostile)
+            _blame(state, attempt, at, _excused(work))
+    if attempt.misses is UNSET:
+        workers.forgive_if_common(state, attempt.members, attempt.ring.hostile)
+
+
+def _review_crews(state: State, attempt: Try) -> None:
+    """A job that needed helpers is judged only as the try ends, so that every share has had time to come."""
+    for at, work in enumerate(attempt.works):
+        if work.certified:
+            signers = tallies.signers_of(work, work.certified)
+            workers.note_deliveries(state, signers.intersection(work.crew))
+            if not (work.missed or tallies.is_delivered(attempt, work)):
+                _blame(state, attempt, at, signers | tallies.signers_of(work, tallies.LATE))
+    workers.forgive_if_common(state, attempt.members, attempt.ring.hostile)
+
+
+def _blame(state: State, attempt: Try, at: int, excused: frozenset[PeerId]) -> None:
+    work = attempt.works[at]
+    missed = frozenset(work.crew) - excused
+    if attempt.has_helpers:
+        # A member that has said that it is leaving has let its helpers begin at once.
+        missed = frozenset(member for member in missed if state.roll.profiles[member].attendance == "here")
+    roots = [claim for claim in work.claims if claim.result.kind == "root"]
+    signed = {member: claim.result.value for claim in roots for member in claim.signers}
+    for member in missed:
+        workers.give_miss(state, member, signed.get(member, b""))
+    workers.stand_down(state, missed - tallies.has_signed(work))
+    attempt.works[at] = replace(work, missed=missed)
 
 
 def _excused(work: Work) -> frozenset[PeerId]:

@@ -8,12 +8,16 @@ from collections.abc import Iterable
 from msgspec import UNSET
 
 from swarmgrad.protocol.rules import roll, standing
-from swarmgrad.protocol.rules.state import State
+from swarmgrad.protocol.rules.state import Lapse, State
 from swarmgrad.protocol.types.run import PeerId, Rules
 
 BENCH_SCORE = 2
+FIRST_TERM_STEPS = 8
+"""That many misses bench a member for so long after the last. Each further one doubles the term."""
+FORGIVING_JOBS = 8
+"""So many delivered jobs in a row wear off a miss."""
 FORGIVING_STEPS = 128
-"""No clock forgives a miss. Each one lets attackers pick a rounding error, so that must be rare in steps."""
+"""Everybody loses a miss so often, also those who get no job."""
 
 
 def _may_train(state: State, member: PeerId) -> bool:
@@ -25,11 +29,22 @@ def _able(state: State) -> set[PeerId]:
     return {member for member in state.workers.ready if _may_train(state, member)}
 
 
+def steps_to_sit(state: State, member: PeerId) -> int:
+    """What is left of the member's term. At revision 1 that lasts until enough misses are forgiven."""
+    workers, step = state.workers, state.training.step
+    if (excess := workers.scores.get(member, 0) - BENCH_SCORE) < 0:
+        return 0
+    if state.revision < 2:
+        return workers.forgiven_step + (excess + 1) * FORGIVING_STEPS - step
+    lapse = (workers.lapses or {}).get(member)
+    return max(0, lapse.step + (FIRST_TERM_STEPS << excess) - step) if lapse else 0
+
+
 def benched(rules: Rules, state: State) -> list[PeerId]:
     """The bench has room for all the hostile, but always leaves more honest members free than hostile."""
     able, scores, hostile = _able(state), state.workers.scores, roll.hostile(rules, state.roll.census)
     room = max(0, min(hostile, len(able) - max(2 * hostile + 1, rules.least_signers)))
-    unreliable = (member for member in able if scores.get(member, 0) >= BENCH_SCORE)
+    unreliable = (member for member in able if steps_to_sit(state, member))
     return sorted(unreliable, key=lambda member: (scores[member], member), reverse=True)[:room]
 
 
@@ -79,9 +94,26 @@ def give_miss(state: State, member: PeerId, root: bytes = b"") -> None:
     else:
         misses[member] = root
         add_to_scores(state, [member], 1)
+        if state.revision >= 2:
+            _lapses(state)[member] = Lapse(state.training.step)
 
 
-def forgive_if_common(state: State, trainers: set[PeerId], hostile: int) -> None:
+def _lapses(state: State) -> dict[PeerId, Lapse]:
+    if state.workers.lapses is UNSET:
+        state.workers.lapses = {}
+    return state.workers.lapses
+
+
+def note_deliveries(state: State, members: Iterable[PeerId]) -> None:
+    """These members have signed the certified results of their own jobs."""
+    for member in state.workers.scores.keys() & members:
+        step, delivered = _lapses(state).get(member, Lapse(0))
+        _lapses(state)[member] = Lapse(step, (delivered + 1) % FORGIVING_JOBS)
+        if delivered + 1 == FORGIVING_JOBS:
+            add_to_scores(state, [member], -1)
+
+
+def forgive_if_common(state: State, trainers: frozenset[PeerId], hostile: int) -> None:
     """A miss that most trainers have shows a slow swarm, and tells nothing about any one of them.
 
     Attackers can give a miss to no more honest mates than they are, so they gain scores faster than this.
@@ -106,3 +138,7 @@ def review(state: State) -> None:
     if step >= workers.forgiven_step + FORGIVING_STEPS:
         workers.forgiven_step = step
         add_to_scores(state, list(workers.scores), -1)
+    if workers.lapses:
+        workers.lapses = {
+            member: lapse for member, lapse in workers.lapses.items() if member in workers.scores
+        }

@@ -11,13 +11,14 @@ from itertools import cycle
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.net.quota import Quota
 from swarmgrad.protocol.rules.ring import Crew
+from swarmgrad.protocol.training import helpers
 from swarmgrad.protocol.training.jobs import ComputeSlice, Unsteady
 from swarmgrad.protocol.training.shares import DISSENTS_PER_SIGNER, ShareCollector
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.types.entries import Result, Slice
 from swarmgrad.protocol.types.jobs import Plan
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import SLICE, Part, Proof, SliceShare
+from swarmgrad.protocol.types.training_messages import SLICE, Input, Part, Proof, SliceShare
 
 
 class Columns:
@@ -60,7 +61,9 @@ class Columns:
         crew, crews = self._stage.crew_of.get(member), len(self._stage.attempt.crews)
         if crew is None:
             return False
-        distance = min((crew - self._owners[column]) % crews, (self._owners[column] - crew) % crews)
+        if member == self._stage.ctx.me and column in self._stage.helped:
+            return True
+        distance = helpers.distance(self._stage.attempt, crew, self._owners[column])
         return bool(2 * distance < 3 ** min(self.waits + extra_waits, crews))
 
     def crew(self, column: int) -> Crew:
@@ -81,6 +84,11 @@ class Columns:
         """Add up a column if I have all its inputs. Call this only while my model is at the plan's step."""
         stage, parts = self._stage, self.inputs_of(column)
         if column in self._started or column in self.proofs or not all(part in stage.held for part in parts):
+            return
+        held = [stage.held[part][0] for part in parts]
+        if [given.root for given in held if isinstance(given, Input)] != [
+            each.root for each in self.plan.updates
+        ]:
             return
         self._started.add(column)
         stage.mark("inputs")
@@ -114,7 +122,7 @@ class Columns:
         stage = self._stage
         if column not in self.proofs:
             collectors = set(self.crew(column))
-            if self.waits:
+            if self.waits or stage.attempt.has_overtime:
                 collectors.update(stage.attempt.crews[stage.crew_of[stage.ctx.me]], [stage.host.leader])
             stage.send(sorted(collectors), self._mine[column])
 

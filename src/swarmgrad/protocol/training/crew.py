@@ -8,26 +8,20 @@ from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.training.ahead import Guess
 from swarmgrad.protocol.training.exchange import Exchange
 from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate, Outcome, TaskFailed, Unable, Unsteady
-from swarmgrad.protocol.training.shares import ShareCollector
+from swarmgrad.protocol.training.repeats import Repeats
 from swarmgrad.protocol.training.stage import Stage
 from swarmgrad.protocol.types import bitmap
 from swarmgrad.protocol.types.entries import Result, Shares, Tally
-from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import UpdateShare
 
 
 class CrewJob:
-    def __init__(self, stage: Stage, place: int, exchange: Exchange) -> None:
+    def __init__(self, stage: Stage, place: int, exchange: Exchange, repeats: Repeats) -> None:
         """`place` is that of my crew's job in the try."""
         self._stage, self._place, self._exchange = stage, place, exchange
-        self.shares = ShareCollector(stage.ctx, stage.view.domain, stage.attempt, self._work.name)
+        self.signing, self._repeats = repeats.signing(place), repeats
         self._began: float | None = None
         """When my model was ready. It is None again once I have recorded how long that took."""
-        self._is_overdue = False
-        self._mine: UpdateShare | None = None
-        self._roots: dict[PeerId, bytes] = {}
-        self._certificate: Tally | None = None
-        """It is set once it is my turn to send my crew's certificate to the leader."""
+        self._late: Shares | None = None
         self._awaited = {"model", "batches"}
         if self.is_wanted():
             stage.host.loader.load(self._work, self._stage.scope, lambda: self._has("batches"))
@@ -60,9 +54,17 @@ class CrewJob:
     def is_wanted(self) -> bool:
         """If the ledger has my share and I have not, I have restarted. So may all who held that update."""
         work, stage = self._work, self._stage
-        is_lost = self._mine is None and stage.ctx.me in tallies.signers_of(work, work.certified)
+        is_lost = not self.signing.mine and stage.ctx.me in tallies.signers_of(work, work.certified)
         is_planned = stage.attempt.plan and any(each.job == work.job for each in stage.attempt.plan.updates)
-        return stage.scope.open and (stage.attempt.phase == "jobs" or bool(is_lost and is_planned))
+        return stage.scope.open and (
+            stage.attempt.phase == "jobs" or bool(is_planned and (is_lost or self._was_replaced))
+        )
+
+    @property
+    def _was_replaced(self) -> bool:
+        """Helpers have certified the job. My share still spares me a miss, until the try ends."""
+        attempt, work = self._stage.attempt, self._work
+        return bool(attempt.has_helpers and work.certified) and not tallies.is_delivered(attempt, work)
 
     def _computed(self, outcome: Outcome) -> None:
         stage, job = self._stage, self._work.job
@@ -76,20 +78,22 @@ class CrewJob:
         match outcome:
             case Computed():
                 stage.mark("computed")
-                self._sign(Result("root", outcome.root))
+                self.signing.sign(Result("root", outcome.root))
                 self._exchange.on_computed(self._place, outcome)
                 stage.ctx.reach(Milestone.COMPUTED, job.step + 1, batches=len(job.batches), seconds=seconds)
             case TaskFailed():
                 batches = [job.batches[place] for place in outcome.places]
                 stage.ctx.note("batch_failed", step=job.step + 1, batches=batches, reason=outcome.reason)
-                self._sign(Result("failed", bitmap.pack(outcome.places)))
+                self.signing.sign(Result("failed", bitmap.pack(outcome.places)))
             case Unsteady():
                 stage.on_trouble(outcome)
             case Unable():
                 stage.on_trouble(outcome)
-                self._sign(Result("missing", bitmap.pack(outcome.places)))
+                self.signing.sign(Result("missing", bitmap.pack(outcome.places)))
             case None if self.is_wanted():
-                self._sign(Result("missing", b""))
+                self.signing.sign(Result("missing", b""))
+        if isinstance(outcome, Computed | TaskFailed):
+            self._repeats.on_free()
 
     def _were_at_fault(self, places: Sequence[int]) -> bool:
         """One machine cannot tell a batch that is too large from a memory that is too small. A crew has."""
@@ -101,81 +105,68 @@ class CrewJob:
             seconds, self._began = factor * (self._stage.ctx.now - self._began), None
             self._stage.timing.record_batch(seconds / len(self._work.job.batches))
 
-    def _sign(self, result: Result) -> None:
-        self._mine = UpdateShare(self._stage.number, result, self.shares.sign(result))
-        self._stage.send(self._work.crew, self._mine)
-        self._stage.host.changed()
-
     def on_deadline(self) -> None:
-        self._is_overdue = True
         loader = self._stage.host.loader
-        if self._mine is None and (places := loader.missing(self._stage.scope)):
+        if self.signing.mine is None and (places := loader.missing(self._stage.scope)):
             if loader.is_unobtainable(self._stage.scope):
                 self._began = None  # A batch that nobody serves says nothing about my machine or my line.
-            self._sign(Result("missing", bitmap.pack(places)))
+            self.signing.sign(Result("missing", bitmap.pack(places)))
 
     def on_plan(self) -> None:
         """If I have missed the deadline, I need longer than all the time until now."""
-        if self._is_overdue:
+        if self._stage.is_overdue and not self.is_wanted():
             self._record_time(1.5)
 
-    def on_share(self, sender: PeerId, share: UpdateShare) -> None:
-        stage, crew = self._stage, self._work.crew
-        if sender not in crew:
-            return
-        if certificate := self.shares.add(sender, share.result, share.signature):
-            # Mates take turns, so that the leader usually hears from only one of each crew.
-            turn = (crew.index(stage.ctx.me) - stage.number) % len(crew)
-            stage.scope.after(turn * 2 * stage.timing.round_trip, lambda: self._take_turn(certificate))
-            if share.result.kind == "root":
-                self._exchange.on_certified(self._place, share.result.value, certificate.signed)
-        if share.result.kind == "root":
-            self._roots[sender] = share.result.value
-            if self._is_split:
-                stage.host.changed()
-
-    @property
-    def _is_split(self) -> bool:
-        """All of us have signed, but not one root. The ledger need not wait for the deadline to hear that."""
-        return len(self._roots) == len(self._work.crew) and len(set(self._roots.values())) > 1
+    def on_end(self) -> None:
+        if self._stage.is_overdue or self._was_replaced:
+            self._record_time(1.5)
 
     @property
     def _is_urgent(self) -> bool:
         """Whether the plan may be fixed without a certificate. A quorum's deadline can come before mine."""
-        return self._is_overdue or self._is_split or self._stage.attempt.closing is not None
-
-    def _take_turn(self, certificate: Tally) -> None:
-        self._certificate = certificate
-        self._stage.host.changed()
-
-    def on_link(self, peer: PeerId) -> None:
-        if self._mine and peer in self._work.crew:
-            self._stage.send([peer], self._mine)
+        stage = self._stage
+        is_settled = self.signing.is_split and (self._work.is_trial or not stage.attempt.has_helpers)
+        return stage.is_overdue or is_settled or bool(stage.attempt.has_overtime or stage.attempt.closing)
 
     def entries(self) -> list[Tally]:
-        if self._certificate and not self._work.certified:
-            return [self._certificate]
-        return [*self._own_share(), *self._rival_shares()]
+        if self.signing.certificate and not self._work.certified:
+            return []
+        return [*self._excuse(), *self._own_share(), *self._rival_shares()]
+
+    def _excuse(self) -> list[Tally]:
+        """With helpers at work, the try may end before my job does. That should cost me no miss."""
+        stage, work = self._stage, self._work
+        is_overtaken = self.signing.is_helped or self._was_replaced
+        if self.signing.mine or not is_overtaken or stage.ctx.me in tallies.has_signed(work):
+            return []
+        self._late = self._late or Shares((stage.ctx.me,), self.signing.shares.sign(tallies.LATE))
+        return [Tally(stage.number, work.name, tallies.LATE, self._late)]
 
     def _own_share(self) -> list[Tally]:
         """After the deadline the ledger must show my share, or I would get a miss. Later it earns credit."""
-        work, mine, me = self._work, self._mine, self._stage.ctx.me
+        work, mine, me = self._work, self.signing.mine, self._stage.ctx.me
         if not mine or not (self._is_urgent or work.certified) or me in tallies.signers_of(work, mine.result):
             return []
         # One speaks for all who were too late for the certificate. Its fuller tally is also a cheaper seed.
-        late = sorted(self.shares.signers(mine.result) - tallies.signers_of(work, mine.result))
-        if work.certified and me in late and me != late[self._stage.number % len(late)]:
+        signers = self.signing.shares.signers(mine.result).intersection(work.crew)
+        late = sorted(signers - tallies.signers_of(work, mine.result))
+        if (
+            work.certified
+            and not self._was_replaced
+            and me in late
+            and me != late[self._stage.number % len(late)]
+        ):
             return []
-        total = self.shares.total(mine.result)
+        total = self.signing.shares.total(mine.result)
         if total and me in total.signed.signers:
             return [total]
         return [Tally(self._stage.number, work.name, mine.result, Shares((me,), mine.signature))]
 
     def _rival_shares(self) -> list[Tally]:
         """A liar may show its root only to its mates. The ledger holds a trial only if it has both roots."""
-        work, mine = self._work, self._mine
+        work, mine = self._work, self.signing.mine
         if not (mine and mine.result.kind == "root" and self._is_urgent) or work.certified:
             return []
-        known = tallies.has_signed(work)
-        rivals = self.shares.other_roots(mine.result.value)
-        return [tally for tally in rivals if not known.issuperset(tally.signed.signers)]
+        unknown = set(work.crew) - tallies.has_signed(work)
+        rivals = self.signing.shares.other_roots(mine.result.value)
+        return [tally for tally in rivals if not unknown.isdisjoint(tally.signed.signers)]

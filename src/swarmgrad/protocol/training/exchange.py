@@ -13,16 +13,26 @@ from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core_jobs import SaveBlobs
 from swarmgrad.protocol.net.early import Early
 from swarmgrad.protocol.rules import tries
+from swarmgrad.protocol.training import helpers
 from swarmgrad.protocol.training.columns import Columns
 from swarmgrad.protocol.training.intake import Intake
 from swarmgrad.protocol.training.jobs import Computed, OpenInput
 from swarmgrad.protocol.training.offers import Offers
 from swarmgrad.protocol.training.stage import Stage
-from swarmgrad.protocol.types.entries import Shares, Slice
+from swarmgrad.protocol.types.entries import Slice
 from swarmgrad.protocol.types.jobs import Plan, Update
 from swarmgrad.protocol.types.records import require
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import SLICE, Ask, Input, Part, Proof, SliceShare, UpdateProof
+from swarmgrad.protocol.types.training_messages import (
+    SLICE,
+    Ask,
+    Input,
+    Majority,
+    Part,
+    Proof,
+    SliceShare,
+    UpdateProof,
+)
 
 EARLY_MESSAGES = 16
 """So many of each member's messages are kept until I have the plan that they are about."""
@@ -39,6 +49,8 @@ class Exchange:
         """The certificates of all its slices, once those are on my disk."""
         self._unconfirmed: dict[Part, PeerId] = {}
         """The parts that I hold although I know of no certified root, each with its source."""
+        self._made: dict[int, Computed] = {}
+        """My updates. I drop their inputs for a false majority, and need them again after that."""
         self._proved: set[tuple[PeerId, Part]] = set()
         self._early = Early(EARLY_MESSAGES)
         self._has_model = self._is_ahead = False
@@ -81,7 +93,11 @@ class Exchange:
         return source == ctx.me or (source in self._makers(part) and source not in ctx.detector.misleading)
 
     def _reject(self, part: Part, source: PeerId) -> None:
-        self._stage.ctx.detector.misleading.add(source)
+        """A mere majority may be wrong, and so proves nothing against the source."""
+        stage = self._stage
+        is_certain = part.is_slice or part.work in stage.proofs or stage.attempt.works[part.work].certified
+        if is_certain or part.work not in stage.majorities:
+            stage.ctx.detector.misleading.add(source)
         self.intake.give_up(part, source)
 
     def _makers(self, part: Part) -> Sequence[PeerId]:
@@ -107,7 +123,7 @@ class Exchange:
     # Inputs
 
     def on_computed(self, work: int, update: Computed) -> None:
-        stage = self._stage
+        stage, self._made[work] = self._stage, update
         for column, (blob, path) in enumerate(zip(update.inputs, update.paths, strict=True)):
             self._keep(stage.ctx.me, Input(stage.number, Part(column, work), update.root, path), blob)
         self.offers.announce(
@@ -115,8 +131,12 @@ class Exchange:
         )
         self._compute()
 
-    def on_certified(self, work: int, root: bytes, signed: Shares) -> None:
-        self.on_update_proof(UpdateProof(self._stage.number, work, root, signed))
+    def help_with(self, column: int) -> None:
+        """A crew that is short of signers for its job will be short of them for its column too."""
+        stage = self._stage
+        if column < stage.attempt.columns and column not in stage.helped:
+            stage.helped.add(column)
+            self.intake.ask_for(self.columns.inputs_of(column) if self.columns else ())
 
     def on_update_proof(self, proof: UpdateProof) -> None:
         stage, works = self._stage, self._stage.attempt.works
@@ -127,15 +147,33 @@ class Exchange:
             self._pass_on(proof)
             self.on_block()
 
-    def _pass_on(self, proof: UpdateProof) -> None:
+    def on_majority(self, majority: Majority) -> None:
+        """Liars who are most of a crew can only waste our work, and convict themselves by it."""
+        stage, at, signers = self._stage, majority.work, majority.signed.signers
+        require(at < len(stage.attempt.works), "shares of no job")
+        work = stage.attempt.works[at]
+        if not stage.attempt.has_helpers or stage.attempt.plan or work.certified or stage.likely_root(at):
+            return
+        require(
+            stage.attempt.members.issuperset(signers) and helpers.is_majority(work.crew, signers),
+            "too few signers",
+        )
+        stage.check_shares(work.name, majority.root, majority.signed)
+        stage.majorities[at] = majority
+        self._pass_on(majority)
+        self.on_block()
+
+    def _pass_on(self, proof: UpdateProof | Majority) -> None:
         """In a large swarm, waiting for the block is quicker than checking each certificate alone."""
         stage = self._stage
         if (at := stage.crew_of.get(stage.ctx.me)) is not None and not stage.is_large:
             mates = sorted(stage.linked.intersection(stage.attempt.crews[at]))
             is_mine = stage.ctx.me in stage.attempt.works[proof.work].crew
-            stage.send(
-                sorted(stage.linked) if is_mine else stage.ctx.random.sample(mates, min(2, len(mates))), proof
+            # A crew that is late has fewer members to spread the news.
+            told = (
+                mates if isinstance(proof, Majority) else stage.ctx.random.sample(mates, min(2, len(mates)))
             )
+            stage.send(sorted(stage.linked) if is_mine else told, proof)
 
     def on_input(self, sender: PeerId, given: Input, blob: Blob) -> None:
         stage, part = self._stage, given.part
@@ -156,7 +194,7 @@ class Exchange:
             stage.scope.run(OpenInput(name, given.root, part.column, count, given.path, blob), opened)
 
     def _keep(self, source: PeerId, given: Input, blob: Blob) -> bool:
-        stage, certified = self._stage, self._stage.certified_root(given.part.work)
+        stage, certified = self._stage, self._stage.likely_root(given.part.work)
         if certified != given.root and (certified or stage.attempt.works[given.part.work].certified):
             return False
         proof = None if stage.is_large else stage.proofs.get(given.part.work)
@@ -173,16 +211,19 @@ class Exchange:
         for part, (given, _) in list(stage.held.items()):
             # The ledger may have taken another certificate than the one that I saw first.
             is_confirmed = part not in self._unconfirmed
-            if isinstance(given, Input) and is_confirmed and stage.certified_root(part.work) != given.root:
+            if isinstance(given, Input) and is_confirmed and stage.likely_root(part.work) != given.root:
                 del stage.held[part]
         for part, source in list(self._unconfirmed.items()):
-            if not part.is_slice and stage.certified_root(part.work):
+            if not part.is_slice and stage.likely_root(part.work):
                 del self._unconfirmed[part]
                 given, blob = stage.held.pop(part)
                 if isinstance(given, Input) and self._keep(source, given, blob):
                     confirmed += [part] * (source != stage.ctx.me)
                 else:
                     self._reject(part, source)
+        for work, update in self._made.items():
+            if Part(0, work) not in stage.held and stage.likely_root(work) == update.root:
+                self.on_computed(work, update)
         if (plan := self._likely_plan()) and not (self.columns and self.columns.plan == plan):
             self._begin(plan)
         self.offers.announce(confirmed, stage.near)
@@ -193,9 +234,7 @@ class Exchange:
         stage, attempt = self._stage, self._stage.attempt
         if attempt.plan:
             return attempt.plan
-        jobs = [
-            (work, stage.certified_root(at)) for at, work in enumerate(attempt.works) if not work.is_trial
-        ]
+        jobs = [(work, stage.likely_root(at)) for at, work in enumerate(attempt.works) if not work.is_trial]
         # From a partial plan I follow only the ledger. Nobody would send its slices again if I came back.
         if (self.columns and self.columns.tag != SLICE) or not all(root for _, root in jobs):
             jobs = [(work, root) for work, root in jobs if work.certified and attempt.closing]
@@ -210,15 +249,20 @@ class Exchange:
             for part in self.columns.slices:
                 stage.held.pop(part, None)
                 self._unconfirmed.pop(part, None)
-        is_first = self.columns is None
+        old, is_first = self.columns, self.columns is None
         planned = self.columns = Columns(stage, plan, partial(self._on_slice, stage.ctx.me), self._confirm)
         self.stored, self._slices, self._planned_at = None, 0, stage.ctx.now
+        # If the new slices have the old ones' names, nobody may take them to be delivered.
+        for peer in stage.wide if old and old.tag == planned.tag else ():
+            self.intake.on_link(peer)
+            self.offers.on_link(peer)
         if planned.tag != SLICE or not is_first:
             self._offer_inputs()
             self.intake.ask_ahead([*planned.slices, *self._inputs_wanted(planned)])
         for sender, message in self._early.take():
             stage.host.receive(sender, message, None)
         self.intake.review(stage.offered_by)
+        self.intake.ask_for(part for column in sorted(stage.helped) for part in planned.inputs_of(column))
         stage.after(lambda: stage.timing.wait / 2, lambda: self._ask(planned))
         self._widen_later(planned)
 

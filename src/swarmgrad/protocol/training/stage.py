@@ -17,7 +17,15 @@ from swarmgrad.protocol.training.timing import Timing
 from swarmgrad.protocol.types.entries import Result, Shares
 from swarmgrad.protocol.types.records import Record, require
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import Input, Message, Part, Proof, SliceShare, UpdateProof
+from swarmgrad.protocol.types.training_messages import (
+    Input,
+    Majority,
+    Message,
+    Part,
+    Proof,
+    SliceShare,
+    UpdateProof,
+)
 
 GAUGING_SECONDS = 4.0
 """A host takes up to so long to tell how slow a clogged line is."""
@@ -72,6 +80,11 @@ class Stage:
     offered_by: dict[Part, set[PeerId]] = field(default_factory=dict)
     proofs: dict[int, UpdateProof] = field(default_factory=dict)
     """The certificates of updates that I have seen before the ledger has, by the places of their jobs."""
+    majorities: dict[int, Majority] = field(default_factory=dict)
+    helped: set[int] = field(default_factory=set)
+    """The columns that I add up beside their crews, whose jobs were late."""
+    is_overdue: bool = False
+    """Whether my deadline for the jobs has passed before the plan."""
     marks: dict[str, float] = field(default_factory=dict)
     """When I first reached each phase of the try, for the log."""
 
@@ -98,6 +111,10 @@ class Stage:
     @cached_property
     def part_bytes(self) -> int:
         return self.view.codec(self.attempt.columns).size("input")
+
+    def job_seconds(self, work: Work) -> float:
+        """By the time that I state."""
+        return len(work.job.batches) * self.timing.batch_ms / 1000
 
     def can_exist(self, part: Part) -> bool:
         return part.column < self.attempt.columns and abs(part.work) <= len(self.attempt.works)
@@ -136,17 +153,22 @@ class Stage:
         """After a conviction, I make sure that my machine agrees with itself before I sign."""
         return standing.computes_twice(self.view.state, self.ctx.me)
 
-    def certified_root(self, work: int) -> bytes | None:
+    def likely_root(self, work: int) -> bytes | None:
+        """The certified one, or else that of most of the crew."""
         if result := self.attempt.works[work].certified:
             return result.value if result.kind == "root" else None
-        return self.proofs[work].root if work in self.proofs else None
+        known = self.proofs.get(work) or self.majorities.get(work)
+        return known.root if known else None
 
     def check_certificate(self, job: bytes, root: bytes, signed: Shares) -> None:
         view, attempt = self.view, self.attempt
         is_known = signed.signers[-1] < len(view.state.roll.members)
         require(is_known and attempt.ring.is_enough(signed.signers, attempt.least), "too few signers")
-        message = view.domain.share(self.number, job, Result("root", root))
-        view.certificates.check_bls(signed.signers, message, signed.signature)
+        self.check_shares(job, root, signed)
+
+    def check_shares(self, job: bytes, root: bytes, signed: Shares) -> None:
+        message = self.view.domain.share(self.number, job, Result("root", root))
+        self.view.certificates.check_bls(signed.signers, message, signed.signature)
 
     def send(self, to: Iterable[PeerId], message: Message, blob: Blob | None = None) -> None:
         expires = expiry(self.view.opened, planned=True) if blob else None

@@ -131,10 +131,14 @@ class Publication(Record, tag="publication", frozen=True):
     signed: Sum
 
 
+Deadline = Literal["jobs", "overtime", "exchange"]
+"""The overtime follows the deadline of the jobs. It is for helpers to repeat those that are late."""
+
+
 class TimeUp(Record, tag="time up", frozen=True):
     """A quorum's deadline has passed."""
 
-    phase: Literal["jobs", "exchange"]
+    phase: Deadline
     number: Count
     """The try's number."""
     signed: Sum

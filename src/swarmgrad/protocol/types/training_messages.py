@@ -44,8 +44,30 @@ class UpdateShare(OfTry, tag="update share", frozen=True):
     signature: BlsSignature
 
 
+class Plea(OfTry, tag="plea", frozen=True):
+    """This job is late. Please repeat it, and add up its crew's column too."""
+
+    work: Count
+
+
+class HelperShare(OfTry, tag="helper share", frozen=True):
+    """My result for another crew's job."""
+
+    result: Result
+    signature: BlsSignature
+    work: Count
+
+
 class UpdateProof(OfTry, tag="update proof", frozen=True):
     """The certificate of an update, so that its receiver need not wait for the ledger."""
+
+    work: Count
+    root: Digest
+    signed: Shares
+
+
+class Majority(OfTry, tag="majority", frozen=True):
+    """Most of a late job's crew has signed this root. The exchange need not wait for the certificate."""
 
     work: Count
     root: Digest
@@ -116,4 +138,7 @@ class Ask(OfTry, tag="ask", frozen=True):
     parts: Parts
 
 
-Message = UpdateShare | UpdateProof | SliceShare | Proof | Input | Offer | Take | Queued | Drop | Got | Ask
+Message = (
+    UpdateShare | Plea | HelperShare | Majority | UpdateProof | SliceShare | Proof
+    | Input | Offer | Take | Queued | Drop | Got | Ask
+)  # fmt: skip

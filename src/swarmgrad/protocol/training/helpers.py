@@ -1,0 +1,31 @@
+"""Whom a crew asks to repeat its work. The shares of its neighbours in the ring add up with its own."""
+
+from collections.abc import Collection, Container
+
+from swarmgrad.protocol.rules.ring import Crew
+from swarmgrad.protocol.rules.state import Try
+from swarmgrad.protocol.types.run import PeerId
+
+
+def nearest(attempt: Try, crew: Crew, signers: Collection[PeerId], passed: Container[PeerId]) -> list[PeerId]:
+    """The members of other crews with whom these signers would be enough, but none of the `passed`."""
+    ring, chosen = attempt.ring, list[PeerId]()
+    size, first, last = ring.size, ring.places[crew[0]], ring.places[crew[-1]]
+    others = [m for each in attempt.crews if each != crew for m in each if not (m in passed or m in signers)]
+    others.sort(key=lambda m: min((ring.places[m] - last) % size, (first - ring.places[m]) % size))
+    for member in others:
+        if ring.is_enough([*signers, *chosen], attempt.least):
+            break
+        chosen.append(member)
+    # One of them may fail, and its gap may raise the need.
+    spares = min(ring.hostile, 1 + ring.need(1) - ring.need(0))
+    return others[: len(chosen) + spares]
+
+
+def is_majority(crew: Crew, signers: Collection[PeerId]) -> bool:
+    return 2 * len(set(signers).intersection(crew)) > len(crew)
+
+
+def distance(attempt: Try, crew: int, other: int) -> int:
+    """Between two crews, by their places in the try. Neighbours have 1."""
+    return min((crew - other) % len(attempt.crews), (other - crew) % len(attempt.crews))
