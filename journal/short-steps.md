@@ -56,7 +56,7 @@ Shrinking left AdamW 24 to 38% from PyTorch, and clipping 10%. Our guess was tha
 
 A change of the default at founding would have needed no rule. But it would not help a stored run, and `job_batches` also limits the size of a large swarm's crews, which would have doubled for quick tasks.
 
-With half of the crews, the two recipes that failed are now within 1% of PyTorch, and all six recipes are within 2% with 2 to 7 members (simulated). The cost is time: a run by `steps` that few members attend takes as long as its batches need.
+With half of the crews, the two recipes that failed are now within 1% of PyTorch, and all six recipes are within 2% with 2 to 7 members (simulated). Four real members with two crews, `job_batches = 2` and steps of 8 batches exported AdamW's weights 0.2% from PyTorch's, with clipping and without. Release 0.5.0 was 60% off without clipping. The cost is time: a run by `steps` that few members attend takes as long as its batches need.
 
 ## What shrinking does not give
 
