@@ -119,7 +119,7 @@ MUTANTS = {
         frozenset({"shift"}),
     ),
     "two_allies_suffice": Mutant(
-        [Edit("protocol/rules/ring.py", "if len(placed) > self.hostile:", "if len(placed) > 1:")],
+        [Edit("protocol/rules/ring.py", "> max(self.hostile, faulty):", "> 1:")],
         trials.allied_pair,
         {"verify"},
     ),

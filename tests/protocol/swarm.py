@@ -146,7 +146,7 @@ class Swarm(Bench):
         job_seconds = len(work.job.batches) * current.pace_ms / 1000
         turns = int((self.now - self.phase_began - GRACE_SECONDS) // job_seconds) - 1
         for _ in range(turns if current.has_helpers else 0):
-            if not current.ring.is_enough(signers | done, current.least):
+            if not current.certifies(signers | done):
                 asked.update(helpers.nearest(current, work.crew, signers | done, asked))
                 done = (asked & self.awake) - self.hostile
         return sorted(m for m in done if self.speeds[m] <= current.pace_ms)
@@ -175,7 +175,7 @@ class Swarm(Bench):
             signers = {m for m in self.awake if m in current.ring.places and self._signs_slices(m)}
             # Where a column's own crew is not enough, its neighbours help, which takes another wait.
             own = all(current.ring.is_enough(signers.intersection(c), current.least) for c in current.crews)
-            if own or (elapsed >= 2 * WAIT_SECONDS and current.ring.is_enough(signers, current.least)):
+            if own or (elapsed >= 2 * WAIT_SECONDS and current.certifies(signers)):
                 by_crews = signers.issuperset(member for crew in current.crews for member in crew)
                 yield self.step(None if by_crews else signers, voting)
         if current and not current.closing and elapsed > self.deadline():

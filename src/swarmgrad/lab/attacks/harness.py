@@ -135,7 +135,7 @@ class HostilePeer(Peer):
         attempt, right = self.attack.attempt, evidence.certified_root(self.ctx.view.state, entry.job)
         if right is not None:
             return entry.result.value != right
-        certifies = attempt and attempt.ring.is_enough(entry.signed.signers, attempt.least)
+        certifies = attempt and attempt.certifies(entry.signed.signers)
         return entry.result.value in self._false_roots and not certifies
 
     def _defiance(self) -> Iterator[Tally]:

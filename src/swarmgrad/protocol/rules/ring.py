@@ -68,16 +68,19 @@ class Ring(Struct, frozen=True, dict=True):
             filled += 1 if fills else 0
         return found, self.size - filled
 
-    def is_enough(self, signers: Collection[PeerId], least: int) -> bool:
-        """Whether these different members can certify a result. `least` raises the need of any stretch."""
+    def is_enough(self, signers: Collection[PeerId], least: int, faulty: int = 0) -> bool:
+        """Whether these different members can certify a result. `least` raises the need of any stretch.
+
+        If they are enough only by their number, that must also be more than `faulty`.
+        """
         placed = [signer for signer in signers if signer in self.places]
-        if len(placed) > self.hostile:
+        if len(placed) > max(self.hostile, faulty):
             return len(placed) >= least
         if len(placed) < (fewest := max(least, self.need(0))):
             return False
         before, in_all = self._gaps_before(placed)
         around = before + [gaps + in_all for gaps in before]
-        counts = range(fewest, len(placed) + 1)
+        counts = range(fewest, min(len(placed), self.hostile) + 1)
         return any(count >= self.need(min(map(sub, around[count - 1 :], before))) for count in counts)
 
     def cut(self, workers: Container[PeerId], least: int, slack: int = 0) -> list[Crew]:

@@ -1,10 +1,12 @@
 """All that the committed blocks imply. Every peer derives the same state from the same ledger."""
 
 import copy
+from collections.abc import Collection
 from typing import Literal, NamedTuple, Self
 
 from msgspec import UNSET, Struct, UnsetType, field
 
+from swarmgrad.protocol.quorums import tolerated
 from swarmgrad.protocol.rules import odds
 from swarmgrad.protocol.rules.ring import Crew, Ring
 from swarmgrad.protocol.types.amendments import Edition, Motion
@@ -223,6 +225,17 @@ class Try(Part, kw_only=True):
     def has_helpers(self) -> bool:
         """Whether the members of other crews may repeat a job, which they could not at revision 1."""
         return self.misses is not UNSET and len(self.crews) > 1
+
+    def certifies(self, signers: Collection[PeerId]) -> bool:
+        """Signers from several crews must allow for faulty machines too.
+
+        Otherwise all the hostile could join the wrong root of one such machine, and convict its sound mates.
+        """
+        ring, least = self.ring, self.least
+        if ring.is_enough(signers, least, tolerated(ring.hostile) if self.has_helpers else 0):
+            return True
+        crews = self.crews if self.has_helpers and len(signers) > ring.hostile else ()
+        return any(ring.is_enough(set(crew).intersection(signers), least) for crew in crews)
 
 
 class Queue(Part, kw_only=True):

@@ -53,7 +53,7 @@ def enter(draft: Draft, step: Step) -> None:
     names = plan.slice_names(domain.run_id)
     for each in step.slices:
         signers = draft.signers_of(each.signed)
-        require(attempt.ring.is_enough(signers, attempt.least), "a slice without enough signers")
+        require(attempt.certifies(signers), "a slice without enough signers")
     draft.check_shares(
         (each.signed, domain.share(attempt.number, name, Result("root", each.root)))
         for name, each in zip(names, step.slices, strict=True)

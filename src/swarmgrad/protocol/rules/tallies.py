@@ -80,7 +80,7 @@ def _work_that_gains(attempt: Try, tally: Tally, signers: frozenset[PeerId]) -> 
 def _certifies(attempt: Try, work: Work, result: Result, signers: frozenset[PeerId]) -> bool:
     if work.certified or (attempt.has_helpers and result == LATE):
         return False
-    return attempt.ring.is_enough(signers | signers_of(work, result), attempt.least)
+    return attempt.certifies(signers | signers_of(work, result))
 
 
 def _add(draft: Draft, attempt: Try, at: int, result: Result, signers: frozenset[PeerId]) -> None:

@@ -14,7 +14,7 @@ def nearest(attempt: Try, crew: Crew, signers: Collection[PeerId], passed: Conta
     others = [m for each in attempt.crews if each != crew for m in each if not (m in passed or m in signers)]
     others.sort(key=lambda m: min((ring.places[m] - last) % size, (first - ring.places[m]) % size))
     for member in others:
-        if ring.is_enough([*signers, *chosen], attempt.least):
+        if attempt.certifies([*signers, *chosen]):
             break
         chosen.append(member)
     # One of them may fail, and its gap may raise the need.

@@ -35,8 +35,8 @@ class ShareCollector:
 
     def add(self, signer: PeerId, result: Result, signature: bytes) -> Tally | None:
         """Returns the certificate, if this share completes one."""
-        ring, least = self._attempt.ring, self._attempt.least
-        if signer not in ring.places or self._results_of[signer] >= RESULTS_PER_SIGNER:
+        attempt = self._attempt
+        if signer not in attempt.ring.places or self._results_of[signer] >= RESULTS_PER_SIGNER:
             return None
         known = self._signatures.get(result)
         signatures = known or Signatures(self._ctx, self._message(result), 0, lambda _: False)
@@ -48,10 +48,10 @@ class ShareCollector:
         self._signatures[result] = signatures
         self._totals.pop(result, None)
         signatures.add(signer, signature)
-        if result in self._certified or not ring.is_enough(self.signers(result), least):
+        if result in self._certified or not attempt.certifies(self.signers(result)):
             return None
         # Adding the shares up drops any false ones.
-        if not ((total := self.total(result)) and ring.is_enough(total.signed.signers, least)):
+        if not ((total := self.total(result)) and attempt.certifies(total.signed.signers)):
             return None
         self._certified.add(result)
         return total

@@ -151,7 +151,7 @@ class Signing:
             return
         attempt, workers, signers = stage.attempt, stage.view.state.workers, self.shares.signers(mine.result)
         awaited = {m for m in self.work.crew if m not in self._results and m in workers.ready}
-        is_hopeless = stage.is_overdue or not attempt.ring.is_enough(signers | awaited, attempt.least)
+        is_hopeless = stage.is_overdue or not attempt.certifies(signers | awaited)
         has_half = 2 * len(signers) >= max(attempt.least, attempt.ring.need(0))
         if self.is_own and is_hopeless:
             self._plead()

@@ -163,7 +163,7 @@ class Stage:
     def check_certificate(self, job: bytes, root: bytes, signed: Shares) -> None:
         view, attempt = self.view, self.attempt
         is_known = signed.signers[-1] < len(view.state.roll.members)
-        require(is_known and attempt.ring.is_enough(signed.signers, attempt.least), "too few signers")
+        require(is_known and attempt.certifies(signed.signers), "too few signers")
         self.check_shares(job, root, signed)
 
     def check_shares(self, job: bytes, root: bytes, signed: Shares) -> None:
