@@ -58,6 +58,18 @@ def test_a_step_holds_the_job_of_a_crew_that_has_lost_members(dead):
     assert is_full(swarm) and not has_closed(swarm)
 
 
+def test_the_job_of_a_crew_that_has_left_is_repeated_without_any_deadline():
+    swarm = WatchedSwarm(6, gradient=30)
+    swarm.advance(2, seconds=200)
+    began, repeats = swarm.now, jobs_begun(swarm, ComputeUpdate)
+    job = swarm.view.state.training.current.works[-1]
+    swarm.leave([swarm.hosts[member] for member in job.crew], 20)
+    swarm.expect(lambda: any(each.name == job.name and host.number not in job.crew for host, each in repeats))
+    assert swarm.now - began < 1.5 * 30
+    swarm.advance(1)
+    assert is_full(swarm) and not swarm.view.state.workers.scores
+
+
 def test_one_silent_member_costs_its_step_about_one_job_of_two_helpers_at_most():
     swarm = training()
     calm, shares = swarm.advance(1), swarm.sent(HelperShare)
