@@ -4,7 +4,6 @@ import pytest
 
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.lab.attacks import BUILT_IN, Attack
-from swarmgrad.lab.attacks.crews import Idle
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.training.jobs import ComputeSlice, ComputeUpdate
@@ -86,7 +85,7 @@ def test_columns_are_added_up_while_helpers_still_repeat_a_job():
     assert not shares
 
 
-class Hoard(Idle):
+class Hoard(Attack):
     """Completes its crew's certificate, and shows that to its mates but to no leader."""
 
     def sends(self, send):

@@ -2,10 +2,11 @@
 
 from collections import deque
 from collections.abc import Collection, Iterable
+from dataclasses import replace
 from statistics import median
 from typing import Annotated, Any
 
-from msgspec import Meta
+from msgspec import Meta, structs
 
 from swarmgrad.lab.attacks.base import Scene, Unprovable
 from swarmgrad.lab.attacks.gradients import drift_direction
@@ -18,7 +19,15 @@ from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate, TaskFailed
 from swarmgrad.protocol.types.entries import MAX_BATCH_MS, Entry, Result, Tally
 from swarmgrad.protocol.types.jobs import UpdateJob
 from swarmgrad.protocol.types.run import PeerId
-from swarmgrad.protocol.types.training_messages import Proof, SliceShare, UpdateShare
+from swarmgrad.protocol.types.training_messages import (
+    HelperShare,
+    Input,
+    Majority,
+    Proof,
+    SliceShare,
+    UpdateProof,
+    UpdateShare,
+)
 from swarmgrad.tasks.base import Vector
 
 
@@ -39,8 +48,15 @@ class Withholder(Unprovable):
         return self.ctx.view.state.workers.scores.get(ally, 0), ally
 
     def sends(self, send: Send) -> Iterable[Send]:
-        if isinstance(send.message, UpdateShare) and self.work and not self.signs_update(self.work):
-            return []
+        message = send.message
+        if self.work and not self.signs_update(self.work):
+            # Whoever gets a certificate with my share in it passes that on to the leader.
+            signed = message.signed if isinstance(message, UpdateProof | Majority | Input) else None
+            has_mine = signed is not None and self.ctx.me in signed.signers
+            if has_mine and isinstance(message, Input):
+                return [replace(send, message=structs.replace(message, signed=None))]
+            if has_mine or isinstance(message, UpdateShare | HelperShare):
+                return []
         return [] if isinstance(send.message, SliceShare | Proof) and not self.signs_slices() else [send]
 
     def wants(self, wants: Wants) -> Wants:
