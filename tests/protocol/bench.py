@@ -173,6 +173,8 @@ class Bench:
         return [self.tally(work.name, work.crew) for work in self.current.works if work not in but]
 
     def calm_step(self):
+        if self.state.rings.call and all(work.is_trial for work in self.current.works):
+            self.commit(*self.certify_all())
         self.commit(*self.certify_all())
         self.commit(self.step())
 

@@ -5,15 +5,17 @@ from math import comb
 
 import pytest
 
+from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.rules import odds
 from swarmgrad.protocol.types.entries import Result
+from swarmgrad.protocol.types.run import Workload
 
 from .bench import Bench
 
 
-def calling(members=100):
-    bench = Bench(members)
-    bench.commit(*(bench.announcement(m, batch_ms=1000) for m in range(members)))
+def calling(members=100, batch_ms=1000, **options):
+    bench = Bench(members, **options)
+    bench.commit(*(bench.announcement(m, batch_ms=batch_ms) for m in range(members)))
     return bench, bench.state.rings.call
 
 
@@ -26,11 +28,35 @@ def test_a_small_swarm_spends_no_odds_and_takes_a_returning_member_at_once():
     assert (bench.state.rings.odds_left, bench.state.rings.calls) == (odds.RUN_ODDS, 0)
 
 
-def test_the_first_step_has_large_crews_and_gives_the_seed_for_small_ones():
-    bench, _ = calling()
+@pytest.mark.parametrize(("batch_ms", "revision"), [(100, 2), (1000, 1)])
+def test_the_first_step_has_large_crews_and_gives_the_seed_for_small_ones(batch_ms, revision):
+    bench, _ = calling(batch_ms=batch_ms, revision=revision)
     assert min(map(len, bench.view.crews)) == 16
-    bench.calm_step()
+    bench.commit(*bench.certify_all())
+    bench.commit(bench.step())
     assert min(map(len, bench.view.crews)) == 7 and bench.state.rings.call is None
+
+
+def test_with_slow_batches_the_first_seed_comes_from_trials_that_use_up_no_batch():
+    bench, _ = calling()
+    assert {(len(work.job.batches), work.is_trial) for work in bench.current.works} == {(1, True)}
+    bench.commit(*bench.certify_all())
+    assert min(map(len, bench.view.crews)) == 7 and bench.state.rings.call is None
+    assert (bench.training.step, bench.training.setbacks) == (0, 0)
+    assert sorted(batch for work in bench.current.works for batch in work.job.batches) == list(range(100))
+
+
+def test_attackers_can_spoil_only_one_try_of_trials():
+    bench, _ = calling()
+    bench.commit(*(bench.tally(work.name, work.crew[1:]) for work in bench.current.works))
+    bench.close()
+    assert bench.state.rings.call and not any(work.is_trial for work in bench.current.works)
+
+
+def test_a_swarm_with_slow_batches_makes_its_first_step_in_small_crews():
+    """Those compute eight batches each, and the first ring's would compute fourteen."""
+    swarm = WatchedSwarm(80, floats=10_000, gradient=2, rules={"workload": Workload(80, 20)})
+    assert swarm.advance(1) < 14 * 2
 
 
 def test_a_large_swarm_needs_no_seed_for_its_first_ring():
@@ -73,7 +99,7 @@ def test_a_large_run_waits_for_most_members_to_get_ready_but_not_for_ever():
 
 
 def test_the_order_of_the_tallies_does_not_change_the_ring():
-    (one, call), (other, _) = calling(), calling()
+    (one, call), (other, _) = calling(batch_ms=100), calling(batch_ms=100)
     one.calm_step()
     for tally in reversed(other.certify_all()):
         other.commit(tally, round=1)
@@ -98,7 +124,7 @@ def test_only_signers_who_are_enough_give_a_seed_and_only_with_a_root():
 
 
 def test_a_ring_pays_for_the_seeds_that_attackers_could_have_chosen_instead():
-    bench, _ = calling()
+    bench, _ = calling(batch_ms=100)
     bench.commit(*bench.certify_all(but=bench.current.works[:3]))
     bench.close()
     bench.commit(bench.step())

@@ -96,8 +96,8 @@ class Chronicler:
         under_way, ended = self.view.state.training.current, after.state.training.previous
         self.view, chronicle = after, self.chronicle
         if under_way and ended and ended.number == under_way.number:
-            self._deals += _deals_of(ended)
-            chronicle.failed_tries += ended.phase != "stepped"
+            self._deals += (deals := _deals_of(ended))
+            chronicle.failed_tries += 1 if deals and ended.phase != "stepped" else 0
         for step in (entry for entry in block.entries if isinstance(entry, Step)):
             signers = tuple(each.signed.signers for each in step.slices)
             chronicle.steps.append(Turnout(tuple(self._deals), signers))

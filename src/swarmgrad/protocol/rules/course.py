@@ -48,7 +48,7 @@ def advance(draft: Draft) -> None:
         free = crews.answering(state, workers.free(draft.rules, state))
         least = workers.least_signers(draft.rules, state)
         wanted = calls.review(draft, free, least)
-        training.current = dealing.new_try(draft, free, least)
+        training.current = dealing.new_try(draft, free, least, wanted)
         if wanted and training.current:
             calls.call_for(state, wanted)
     # A pause serves no suspension, unless it would otherwise never end.

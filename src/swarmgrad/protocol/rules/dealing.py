@@ -4,7 +4,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from swarmgrad.numeric.pieces import Shape
-from swarmgrad.protocol.rules import calls, filling, queue, steps, width
+from swarmgrad.protocol.rules import calls, filling, first_seed, queue, steps, width
 from swarmgrad.protocol.rules.crews import spares, within_pace
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.ring import Crew, Ring
@@ -16,8 +16,8 @@ MEMBERS_PER_MISS, MOST_SPARES = 40, 3
 """At revision 1, crews get a spare member for each fortieth of the ring that has a miss."""
 
 
-def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
-    """The next try, or None if the ring has no crew or the batches must wait."""
+def new_try(draft: Draft, free: dict[PeerId, int], least: int, wanted: Ring | None) -> Try | None:
+    """The next try, which calls for any `wanted` ring. None if there is no crew or the batches must wait."""
     training, ring = draft.state.training, draft.state.rings.ring
     if ring is None:
         return None
@@ -37,7 +37,8 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int) -> Try | None:
         for work, crew in zip(disputes, crews[::-1], strict=False)
     ]
     busy = {trial.crew for trial in trials}
-    works = _new_works(draft, [crew for crew in crews if crew not in busy])
+    deal = first_seed.trials if first_seed.is_worth_a_try(draft, crews, wanted) else _new_works
+    works = deal(draft, [crew for crew in crews if crew not in busy])
     if not (works or trials):
         return None
     return Try(

@@ -118,7 +118,10 @@ class CrewJob:
             self._record_time(1.5)
 
     def on_end(self) -> None:
-        if self._stage.is_overdue or self._was_replaced:
+        """Quick helpers may end a try within the time that I have stated, which shows nothing about me."""
+        stage = self._stage
+        is_slower = self._began is not None and stage.ctx.now - self._began > stage.job_seconds(self._work)
+        if stage.is_overdue or (self._was_replaced and is_slower):
             self._record_time(1.5)
 
     @property
