@@ -87,7 +87,7 @@ def lost_disks_trust_themselves(patch):
 
 
 def one_signer_is_enough(patch):
-    patch.setattr(ring.Ring, "is_enough", lambda self, signers, least: bool(signers))
+    patch.setattr(ring.Ring, "is_enough", lambda self, signers, *_: bool(signers))
     # The lie would also convict its honest rivals, and the checker might report that first.
     patch.setattr(evidence, "convict", lambda *_: None)
 
