@@ -45,7 +45,10 @@ def test_a_slice_is_not_taken_under_the_name_of_a_tree_that_its_sender_has_made(
     ctx = host.peer.ctx
     name, blob = own_tree(ctx.view.codec(len(work.roots)).size("slice"))
     false, step = replace(work, roots=(name,) * len(work.roots)), ctx.view.state.training.step + 1
-    AggregateStore(ctx, host.peer.network.fetcher).secure(step, false, lambda: None, lambda *_: ([1], 0))
+    wants = swarm.sent(net.Want)
+    AggregateStore(ctx, host.peer.network.fetcher).secure(step, false, lambda: None)
+    swarm.feed(host, fx.Tick())
+    assert swarm.run_until(lambda: wants, 5)
     swarm.feed(host, fx.Received(1, net.Give(), blob))
     assert ctx.blobs.held(name) is None
     swarm.advance(1)
