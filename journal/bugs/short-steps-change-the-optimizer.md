@@ -12,4 +12,4 @@
 
 **A second fix.** Two recipes still depended on how full their steps were, since the aggregate cannot tell noise from signal. At half steps, SGD that clips noisy gradients travelled 10% less, and AdamW with little noise 38% more. Now [fewer crews take more batches each](../short-steps.md#keeping-steps-full), so the turnout no longer shortens a step. The tests are `test_half_of_the_crews_train_the_model_of_full_steps_whatever_the_noise` and `tests/protocol/test_filling.py`.
 
-**Open.** A step is still short after two failed tries, if its batches are too large for the memory of its few crews, or if `job_batches` is 1. The shrunken settings apply to those. No expected failure shows this.
+**Open.** A step is still short if a job has a missing or failing batch, after two failed tries, if its batches are too large for the memory of its few crews, or if `job_batches` is 1. The shrunken settings apply to those. No expected failure shows this.
