@@ -5,6 +5,7 @@ import pytest
 from swarmgrad.lab.attacks.base import signed_in, statement_in
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol.effects import Send
+from swarmgrad.protocol.sync.recovery import WORD_SECONDS
 from swarmgrad.protocol.sync.status_poll import LONGEST_WAIT_SECONDS, POLLS_UNDER_WAY, StatusPoll
 from swarmgrad.protocol.types.commits import Phase, Vote
 from swarmgrad.protocol.types.sync_messages import Poll, Status
@@ -43,15 +44,18 @@ def test_one_poll_and_three_idle_rounds_bring_a_swarm_back():
     assert not any(poll.muted_through >= 0 for _, poll in polls)
 
 
-def test_a_closed_round_stays_closed_although_the_owner_vouches_for_the_disk():
-    swarm = idle_swarm(12)
+def test_a_closed_round_stays_closed_after_the_owners_word_and_a_plain_restart():
+    swarm = idle_swarm(12, seconds=2)
     host, height, votes = swarm.hosts[0], swarm.view.height, statements(swarm, Vote)
+    swarm.partition([0], range(1, 12))
     swarm.restart([host], unproven=True, moved=True)
     assert host.peer.follower.status().closed_through == 0
-    swarm.wait(0.1)
+    swarm.wait(WORD_SECONDS)
+    swarm.heal()
     recovery = host.peer.follower.recovery
     swarm.expect(lambda: recovery.done)
-    assert recovery.unproven_through >= height
+    swarm.restart([host], unproven=recovery.unproven_through >= height)
+    assert swarm.view.height == height
     swarm.expect(lambda: swarm.view.height > height + 4)
     cast = {(vote.height, vote.round) for by, vote in votes if by is host and vote.phase is not Phase.TIMEOUT}
     assert cast and not cast & {(height, 0), (height + 1, 0)}

@@ -5,7 +5,7 @@ from itertools import combinations
 
 import pytest
 
-from swarmgrad.protocol.net.routes import GROUPS, relays_needed, routes_for
+from swarmgrad.protocol.net.routes import GROUPS, _lot_of, relays_needed, routes_for
 from swarmgrad.protocol.quorums import most_hostile
 
 SHAPES = [(2, 1, 100), (7, 1, 100), (20, 4, 100), (40, 11, 8), (59, 59, 8), (70, 52, 8), (120, 50, 100)]
@@ -67,6 +67,16 @@ def test_attackers_that_are_most_of_the_relays_cut_off_few_pairs(peers, dialable
     for hostile in set(range(count)), set(random.Random(0).sample(range(dialable), count)):
         assert sum(hostile.issuperset(found.relays(*pair, running)) for pair in pairs) < len(pairs) / 8
         assert sum(hostile.issuperset(found.between(*pair)) for pair in pairs) < len(pairs) / 30
+
+
+def test_attackers_that_choose_their_numbers_cannot_take_over_one_groups_relays():
+    everybody = frozenset(range(1200))
+    suited = [number for number in range(130, 1200) if 0 in _lot_of(number)[0][:6]]
+    hostile = frozenset(suited[:150])
+    found = routes_for(everybody, everybody, hostile.union(range(130)), 150, meshed=False)
+    assert len(hostile) == 150 and len(hostile.intersection(found.links(GROUPS * 30))) >= 149
+    cut_off = sum(hostile.issuperset(found.relays(0, other, running)) for other in range(1, GROUPS))
+    assert cut_off < GROUPS / 5
 
 
 @pytest.mark.parametrize("peers", [1200, 1800, 4000, 10_000])

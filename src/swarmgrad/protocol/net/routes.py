@@ -196,11 +196,21 @@ class Grid(Routes):
         return self._shared(group_of(sender), group_of(receiver))
 
     def relays(self, sender: PeerId, receiver: PeerId, is_up: IsUp) -> list[PeerId]:
-        return list(islice(filter(is_up, self.between(sender, receiver)), self.width))
+        shared = self.between(sender, receiver)
+        return list(islice(filter(is_up, shared), self._width_among(len(shared))))
+
+    def _width_among(self, shared: int) -> int:
+        """Attackers who choose their numbers can crowd a group's relays, so a crowd counts as hostile."""
+        hostile = min(max(shared - SHARED_HONEST, 0), self._hostile)
+        return max(self.width, relays_needed(hostile, shared, self._odds) if hostile else 0)
+
+    def _team(self, one: int, other: int) -> list[PeerId]:
+        shared = self._shared(one, other)
+        return shared[: self._width_among(len(shared))]
 
     def audience(self, relay: PeerId, origin: PeerId, is_up: IsUp, *, widely: bool = False) -> set[PeerId]:
         def team(group: int) -> list[PeerId]:
-            return self._shared(group_of(origin), group)[: None if widely else self.width]
+            return (self._shared if widely else self._team)(group_of(origin), group)
 
         served = (self._members[group] for group in self._groups.get(relay, ()) if relay in team(group))
         return set[PeerId]().union(*served, *map(team, range(GROUPS) if relay == origin else ()))
