@@ -88,11 +88,12 @@ class Voter:
         is_answered = agreement.decided or (vote.phase is Phase.PREVOTE and agreement.precommitted)
         if self._hedged_round < vote.round == agreement.round and not is_answered:
             self._hedged_round = vote.round
+            self._mark("hedge")
             self._send(vote)
             if vote.phase is Phase.PREVOTE and candidate:
-                self._router.spread(candidate.signed.signer, candidate.signed, vital=True, widely=True)
+                self._router.widen(candidate.signed.signer, candidate.signed)
             elif lock := agreement.lock:
-                self._router.spread(lock.origin, lock, vital=True, widely=True)
+                self._router.widen(lock.origin, lock)
 
     def repeat_vote(self) -> None:
         if (vote := self._last_vote) and vote.round == self.agreement.round:

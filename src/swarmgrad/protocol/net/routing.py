@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol import wire
@@ -183,6 +184,14 @@ class Router:
             self._ctx.view.check_signed(signed)
             return True
         return False
+
+    def widen(self, origin: PeerId, message: Record) -> None:
+        """A broadcast that I have spread may have missed a group of the grid."""
+        ctx, routes = self._ctx, self.routes
+        if ctx.seated and origin in ctx.view.seated and not routes.star:
+            audience = partial(routes.audience, ctx.me, origin, ctx.links.__contains__)
+            peers = audience(widely=True).union(ctx.some_links(GOSSIP)) - audience()
+            ctx.send(sorted(peers - {ctx.me, origin}), message)
 
     def spread(self, origin: PeerId, message: Record, *, vital: bool = False, widely: bool = False) -> None:
         """Do my part in a broadcast that I have checked, wherever I got it from.
