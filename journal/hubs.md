@@ -101,6 +101,6 @@ There is no such fallback before the first block, since founders take minutes to
 - A crew's mates take turns to send its certificate, and the leader cannot tell them that it has one. So it may read it from each of them.
 - If the first four calls fail, the crews have over f members, all linked with each other. A large swarm with under 2f + 1 free members gets no first ring.
 - In the first run of 1,800 real peers, about every fifth block needed a second round. The huge crew's load is the likely cause, but that was not shown.
-- Groups and relays follow from members' numbers. Attackers who choose when to join can take most of one group's relays, and delay that group.
+- Groups and relays follow from members' numbers. Attackers who choose when to join can crowd one group's relays, which [its messages now allow for](hostile-leaders.md).
 - Proposals are sent whole to each member by each of its collectors. The busiest peer's upload is therefore many times the median's.
 - Only the first step of 1,800 members was simulated, so the busiest peer's load is not known at that size. The reason is that the simulator handles about 5,000 events a second.
