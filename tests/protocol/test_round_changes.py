@@ -125,6 +125,7 @@ def test_a_voter_that_comes_back_without_its_disk_is_not_rationed():
 def test_two_dead_leaders_are_replaced_while_the_gradients_are_made(seconds, mesh_peers):
     swarm = WatchedSwarm(21, delay=0.05, gradient=30, rules={"mesh_peers": mesh_peers})
     swarm.advance(3, seconds=1000)
+    swarm.expect(lambda: swarm.checker.blocks[-1].seconds)  # The worst moment, a whole tick before the next.
     view = swarm.view
     for round in range(2):
         swarm.pause(swarm.hosts[view.leader(round)])
