@@ -158,6 +158,18 @@ def test_whatever_gain_is_feigned_calls_come_only_one_for_each_rest():
     assert 3 < bench.state.rings.calls <= 4 + bench.state.clock // calls.REST_SECONDS
 
 
+def test_the_best_ring_returns_without_a_call_once_its_members_are_back():
+    bench = Bench(300).begin()
+    first, crews = bench.current.ring, bench.view.crews
+    bench.commit(seconds=calls.REST_SECONDS)
+    for batch_ms in 0, 1000:
+        state_times(bench, dict.fromkeys(range(120), batch_ms))
+        for _ in range(3):
+            bench.calm_step()
+        assert (bench.current.ring.members == first.members) == bool(batch_ms)
+    assert (bench.view.crews, bench.state.rings.calls) == (crews, 2)
+
+
 def test_a_ring_from_a_dear_seed_does_not_replace_a_better_one():
     bench = Bench(400).begin()
     bench.commit(seconds=3600)

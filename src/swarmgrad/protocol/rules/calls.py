@@ -61,6 +61,10 @@ def review(draft: Draft, free: dict[PeerId, int], least: int) -> Ring | None:
         return _review_at_revision_1(draft, wanted, rate, free, least)
     wanted, setbacks = _with_guests(state, wanted), state.training.setbacks
     ring = rings.ring and crews.paced_like(draft, rings.ring, wanted, free, least)
+    if ring and rings.reserve:
+        reserve = crews.paced_like(draft, rings.reserve, wanted, free, least)
+        if _gain(draft, reserve, ring, free, least) >= GAIN / 2:
+            ring = replace(reserve, step=ring.step, clock=ring.clock)
     if (
         not (ring and ring.allowance)
         or (setbacks > MANY_SETBACKS and not ring.places.keys() >= crews.within_pace(wanted, free).keys())
@@ -86,7 +90,7 @@ def _is_seeded(ring: Ring) -> bool:
 
 
 def _gain(draft: Draft, new: Ring, old: Ring, free: dict[PeerId, int], least: int) -> Fraction:
-    """By what share the new ring is quicker. Newcomers that have no place in the old one add their share."""
+    """By what share the new ring is quicker. Newcomers with a place in only one ring add their share."""
     if _is_seeded(old):
         slack = crews.spares(draft, old, free, least)
         after, before = (crews.step_rate(draft, ring, free, least, slack) for ring in (new, old))
@@ -94,8 +98,9 @@ def _gain(draft: Draft, new: Ring, old: Ring, free: dict[PeerId, int], least: in
         after, before = (crews.job_rate(draft, ring, free, least) for ring in (new, old))
     if not before:
         return Fraction(len(free))
-    working = crews.within_pace(new, free).keys()
-    return after / before - 1 + Fraction(len(working - old.places.keys()), max(1, len(working)))
+    working = {*crews.within_pace(new, free), *crews.within_pace(old, free)}
+    placed = len(working & new.places.keys()) - len(working & old.places.keys())
+    return after / before - 1 + Fraction(placed, len(working))
 
 
 def _is_worth_a_call(draft: Draft, wanted: Ring, ring: Ring, free: dict[PeerId, int], least: int) -> bool:
@@ -237,18 +242,30 @@ def after_tally(draft: Draft, tally: Tally) -> Call | None:
 
 
 def conclude(draft: Draft) -> None:
-    """A call ends with its try. The present ring stays if the seed was so dear that it is the better one."""
-    state, rings = draft.state, draft.state.rings
-    call, rings.call = rings.call, None
+    """A call ends with its try."""
+    rings, call, draft.state.rings.call = draft.state.rings, draft.state.rings.call, None
     if not (call and call.seed):
         return
     if call.ring.doublings <= LEADERS_DOUBLINGS:
         rings.seed = call.seed
-    ring = _shuffled(call.ring, call.seed)
-    if state.revision >= 2:
-        rings.prices = (*(rings.prices or ()), ring.doublings)[-TELLING_SEEDS:]
-    if state.revision >= 2 and rings.ring and _is_seeded(rings.ring):
-        free, least = workers.free(draft.rules, state), workers.least_signers(draft.rules, state)
-        if _gain(draft, ring, rings.ring, crews.answering(state, free), least) < 0:
-            ring = replace(rings.ring, step=ring.step, clock=ring.clock)
-    rings.ring = ring
+    if draft.state.revision < 2:
+        rings.ring = _shuffled(call.ring, call.seed)
+    else:
+        _consider(draft, _shuffled(call.ring, call.seed))
+
+
+def _consider(draft: Draft, new: Ring) -> None:
+    """The present ring stays if the new one's seed was so dear that it is the slower."""
+    state, rings, old = draft.state, draft.state.rings, draft.state.rings.ring
+    free = crews.answering(state, workers.free(draft.rules, state))
+    least = workers.least_signers(draft.rules, state)
+    if old and _is_seeded(old) and _gain(draft, new, old, free, least) < 0:
+        rings.ring = replace(old, step=new.step, clock=new.clock)
+    else:
+        rings.ring = new
+    rings.prices = (*(rings.prices or ()), new.doublings)[-TELLING_SEEDS:]
+    everybody = state.roll.census.members & roll.members(state)
+    kept = [ring for ring in (rings.reserve, old, new) if ring and _is_seeded(ring)]
+    rings.reserve = max(
+        kept, key=lambda ring: len(replace(ring, crew_size=0).cut(everybody, 1)), default=UNSET
+    )

@@ -18,7 +18,7 @@ STEP_MS = 3000
 """About what a step takes beside its jobs. It only weighs smaller crews against larger ones."""
 FAILURE_PERCENT, MOST_STRAIN_PERCENT = 12, 36
 """A try with a failed crew adds one for every two crews to the strain, up to so much. Others take one."""
-MOST_SPARES = 5
+MOST_SPARES = 6
 QUIET_TICKS = 2
 """A member that no block has shown for so long has probably vanished. One leader could hide it for less."""
 LEEWAYS = 1, Fraction(6, 5), Fraction(3, 2), 2

@@ -24,7 +24,7 @@ def claims(state: State) -> Claims:
     yield "each block has a voter", bool(state.seats.voters and state.next_seats.voters)
     records = roll.profiles, roll.announced, roll.heard, roll.voted
     yield "each member has one record", all(len(record) == count for record in records)
-    rings = [state.rings.ring, *(attempt.ring for attempt in open_tries(state))]
+    rings = [state.rings.ring, state.rings.reserve, *(attempt.ring for attempt in open_tries(state))]
     named = chain(
         *(roll.former, roll.banned, roll.census.members),
         *(state.last_voters, state.seats.voters, state.next_seats.voters),

@@ -153,6 +153,8 @@ class Rings(Part, kw_only=True):
     odds_left: int = odds.RUN_ODDS
     calls: int = 0
     call: Call | None = None
+    reserve: Ring | UnsetType = UNSET
+    """Of all rings from seeds, the best if everybody works. It is paid for, so it can return at any time."""
     rested_at: int | UnsetType = UNSET
     """The ledger's time from which no earlier call counts as recent."""
     prices: tuple[int, ...] | UnsetType = UNSET
