@@ -1,5 +1,7 @@
 """Whole peers repeat the late jobs of their neighbours. All times are simulated."""
 
+from dataclasses import replace
+
 import pytest
 
 from swarmgrad.crypto.hashing import derive
@@ -7,8 +9,15 @@ from swarmgrad.lab.attacks import BUILT_IN, Attack
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.training.jobs import ComputeSlice, ComputeUpdate
-from swarmgrad.protocol.types.entries import Result, Shares, TimeUp
-from swarmgrad.protocol.types.training_messages import HelperShare, Majority, Plea, UpdateProof, UpdateShare
+from swarmgrad.protocol.types.entries import Result, Shares, Tally, TimeUp
+from swarmgrad.protocol.types.training_messages import (
+    HelperShare,
+    Input,
+    Majority,
+    Plea,
+    UpdateProof,
+    UpdateShare,
+)
 
 PEERS = 20
 
@@ -86,17 +95,24 @@ def test_columns_are_added_up_while_helpers_still_repeat_a_job():
 
 
 class Hoard(Attack):
-    """Completes its crew's certificate, and shows that to its mates but to no leader."""
+    """Completes its crew's certificate, and shows that to some members but to no leader."""
+
+    shows_mates = True
 
     def sends(self, send):
+        if isinstance(send.message, UpdateProof | Input) and self.work:
+            shown = [peer for peer in send.to if (peer in self.work.crew) == self.shows_mates]
+            return [replace(send, to=shown)]
         return [] if isinstance(send.message, UpdateShare) else [send]
 
     def wants(self, wants):
-        return wants._replace(entries=[])
+        return wants._replace(entries=[entry for entry in wants.entries if not isinstance(entry, Tally)])
 
 
-def test_a_certificate_that_its_maker_keeps_from_the_leader_still_gets_there(monkeypatch):
+@pytest.mark.parametrize("shows_mates", [True, False])
+def test_a_certificate_that_its_maker_keeps_from_the_leader_still_gets_there(monkeypatch, shows_mates):
     monkeypatch.setitem(BUILT_IN, "hoard a certificate", Hoard)
+    monkeypatch.setattr(Hoard, "shows_mates", shows_mates)
     swarm = training(hostile=[7], attack="hoard a certificate", first_step=3)
     proofs = swarm.sent(UpdateProof)
     swarm.advance(3)

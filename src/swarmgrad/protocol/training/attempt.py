@@ -155,7 +155,19 @@ class Attempt:
     def entries(self) -> list[Tally]:
         signings = self._repeats.signings.values()
         certificates = [each.certificate for each in signings if each.certificate and not each.work.certified]
-        return [*certificates, *self._false_majorities(), *(self._job.entries() if self._job else ())]
+        return [
+            *certificates,
+            *self._hidden_certificates(),
+            *self._false_majorities(),
+            *(self._job.entries() if self._job else ()),
+        ]
+
+    def _hidden_certificates(self) -> Iterator[Tally]:
+        """In overtime, whoever knows a certificate that the ledger lacks sends it."""
+        stage, works = self.stage, self.stage.attempt.works
+        for at, proof in stage.proofs.items() if stage.attempt.deadline == "overtime" else ():
+            if not works[at].certified:
+                yield Tally(stage.number, works[at].name, Result("root", proof.root), proof.signed)
 
     def _false_majorities(self) -> Iterator[Tally]:
         stage = self.stage

@@ -24,13 +24,13 @@ class Repeats:
         self._stage, self._exchange = stage, exchange
         self.signings: dict[int, Signing] = {}
         """By the places of their jobs in the try, my own too."""
-        self._called: set[int] = set()
-        """The jobs for which somebody has pleaded, or whose crews seem to be gone."""
+        self._called: dict[int, set[PeerId]] = {}
+        """The jobs for which these members have pleaded, or whose crews seem to be gone."""
         self._noted: set[int] = set()
         self._begun: set[int] = set()
         self._reach = 1
         """I go so many crews far. Otherwise one liar could have everybody repeat its job."""
-        self.computes = self._is_free = False
+        self.computes = self._is_free = self._is_rested = False
         self._present: Signing | None = None
         self._scope = stage.scope.child()
 
@@ -53,8 +53,13 @@ class Repeats:
         if not self._is_among_us(sender) or (signing := self.signing(plea.work)).is_own:
             return
         if sender in signing.work.crew or self._stage.is_overdue or self._stage.attempt.has_overtime:
+            is_new = sender not in (pleaders := self._called.setdefault(plea.work, set()))
+            pleaders.add(sender)
             signing.show({sender})
-            self._called.add(plea.work)
+            # A liar may have shown the certificate to everybody but its mates and the leader.
+            if is_new and (proof := self._stage.proofs.get(plea.work)):
+                self._stage.send([sender], proof)
+            self.on_proof(plea.work)
             self.review()
 
     def on_proof(self, place: int) -> None:
@@ -66,18 +71,19 @@ class Repeats:
     def on_free(self) -> None:
         """My model is at the try's step, and I have done my own job, if I had one.
 
-        The others' certificates are about to come, so a liar's plea would only have me begin in vain.
+        The others' certificates are about to come, so a lone plea waits for a moment. It may be a liar's.
         """
 
         def begin() -> None:
-            self._is_free = True
+            self._is_rested = True
             self.review()
 
-        stage = self._stage
+        stage, self._is_free = self._stage, True
         lag = GRACE_SHARE * stage.job_seconds(
             max(stage.attempt.works, key=lambda work: len(work.job.batches))
         )
         stage.scope.after(stage.timing.for_answer / 2 + lag, begin)
+        self.review()
 
     def on_block(self) -> None:
         """A crew that has left cannot plead."""
@@ -113,7 +119,7 @@ class Repeats:
     def _take_over(self, place: int) -> None:
         stage = self._stage
         self.signing(place).show(set(stage.attempt.crews[stage.crew_of[stage.ctx.me]]))
-        self._called.add(place)
+        self._called.setdefault(place, set())
 
     def review(self) -> None:
         """Call this whenever a job may have got its certificate."""
@@ -130,8 +136,12 @@ class Repeats:
             stage.after(lambda: COLUMN_WAITS * stage.timing.wait, partial(self._help_with_column, place))
         if self._present and not self._present.is_open:
             self._end()
-        if self._is_free and not self._present and (left := [at for at in due if at not in self._begun]):
+        left = [at for at in due if at not in self._begun and (self._is_rested or self._is_urged(at))]
+        if self._is_free and not self._present and left:
             self._begin(min(left, key=far.__getitem__))
+
+    def _is_urged(self, place: int) -> bool:
+        return 2 * len(self._called[place]) >= len(self.signings[place].work.crew)
 
     def _help_with_column(self, place: int) -> None:
         if self.signings[place].is_short:
