@@ -157,3 +157,16 @@ def test_liars_who_are_most_of_a_crew_convict_themselves_and_the_step_is_whole()
     swarm.advance(1)
     assert is_full(swarm) and swarm.view.state.training.tries == tries + 1
     assert swarm.view.state.workers.notices.keys() == set(liars)
+
+
+def test_a_slow_extra_gets_no_further_miss():
+    swarm = WatchedSwarm(48, delay=0.05, gradient=1)
+    swarm.advance(3)
+    host = swarm.hosts[swarm.view.crews[2][0]]
+    swarm.pause(host)
+    swarm.advance(1)
+    swarm.resume(host)
+    swarm.expect(lambda: swarm.view.state.training.current.extras)
+    host.profile.gradient_seconds = 5
+    swarm.advance(2)
+    assert swarm.view.state.workers.scores == {host.number: 1}

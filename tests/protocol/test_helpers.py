@@ -136,6 +136,28 @@ def test_a_member_that_crashes_now_and_then_is_never_benched():
         assert not bench.state.workers.scores
 
 
+def back_as_an_extra():
+    bench = Bench(100).begin()
+    let_down(bench, member := bench.current.crews[1][0])
+    steps_until_dealt(bench, member)
+    return bench, member
+
+
+def test_a_member_that_fails_again_holds_up_nobody_and_is_benched():
+    bench, member = back_as_an_extra()
+    bench.commit(*(bench.tally(work.name, set(work.crew) - {member}) for work in bench.current.works))
+    bench.commit(bench.step())
+    assert bench.training.last_step.batches == 100 and bench.state.workers.scores == {member: 2}
+
+
+def test_an_extra_that_delivers_is_soon_counted_on_again():
+    bench, member = back_as_an_extra()
+    for _ in range(workers.FORGIVING_JOBS):
+        assert bench.current.extras == {member}
+        bench.calm_step()
+    assert not bench.current.extras and member in bench.current.members
+
+
 def test_a_member_that_comes_and_goes_seldom_changes_the_split():
     bench, widths = Bench(20).begin(), []
     for step in range(120):

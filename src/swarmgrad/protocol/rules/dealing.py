@@ -4,7 +4,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from swarmgrad.numeric.pieces import Shape
-from swarmgrad.protocol.rules import calls, filling, first_seed, queue, steps, width
+from swarmgrad.protocol.rules import calls, extras, filling, first_seed, queue, steps, width
 from swarmgrad.protocol.rules.crews import spares, within_pace
 from swarmgrad.protocol.rules.draft import Draft
 from swarmgrad.protocol.rules.ring import Crew, Ring
@@ -29,9 +29,14 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int, wanted: Ring | No
     working, disputes = within_pace(ring, free), _disputes(draft.state)
     # Whoever has lost a dispute sits out this try, or liars would spoil each other's trials.
     suspects = frozenset[PeerId]().union(*(work.missed for work in disputes))
-    if not (crews := ring.cut(working.keys() - suspects, least, slack) or ring.cut(working, least, slack)):
+    doubted = extras.choose(draft.state, ring, working.keys() - suspects)
+    if not (crews := ring.cut(working.keys() - suspects - doubted, least, slack)):
+        crews, doubted = ring.cut(working, least, slack), frozenset()
+    if not crews:
         return None
-    crews = width.limit(draft, ring, crews, least)
+    # A call's seed is dearer for each member of its crew that does not sign.
+    doubted = frozenset() if wanted else doubted
+    crews = extras.seat(ring, width.limit(draft, ring, crews, least), doubted)
     trials = [
         Work(work.job, work.name, crew, is_trial=True)
         for work, crew in zip(disputes, crews[::-1], strict=False)
@@ -49,6 +54,7 @@ def new_try(draft: Draft, free: dict[PeerId, int], least: int, wanted: Ring | No
         crews=tuple(crews),
         columns=min(len(crews), Shape.of(draft.run.calibration.floats, 1).pieces),
         width=training.width.crews if training.width else UNSET,
+        extras=doubted or UNSET,
         works=works + trials,
         misses=UNSET if draft.state.revision < 2 else {},
     )

@@ -198,6 +198,8 @@ class Try(Part, kw_only=True):
     """The vector is cut into so many, and each of the first crews adds up one."""
     width: int | UnsetType = UNSET
     """The most crews that it could have had."""
+    extras: frozenset[PeerId] | UnsetType = UNSET
+    """The members with a miss, without whom their crews are enough."""
     works: list[Work]
     plan: Plan | None = None
     roots: dict[bytes, bytes] = {}

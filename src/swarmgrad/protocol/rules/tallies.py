@@ -55,6 +55,12 @@ def is_delivered(attempt: Try, work: Work) -> bool:
     return attempt.ring.is_enough(signers_of(work, work.certified).intersection(work.crew), attempt.least)
 
 
+def owing(attempt: Try, work: Work) -> frozenset[PeerId]:
+    """Those who must be heard about a certified job: its extras, or its whole crew if it needed helpers."""
+    crew = frozenset(work.crew)
+    return crew.intersection(attempt.extras or ()) if is_delivered(attempt, work) else crew
+
+
 def _work_that_gains(attempt: Try, tally: Tally, signers: frozenset[PeerId]) -> int | None:
     """A member may join any result that its crew has signed, but can bring in only its first one itself.
 

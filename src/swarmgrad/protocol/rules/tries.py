@@ -103,8 +103,9 @@ def _review_crews(state: State, attempt: Try) -> None:
         if work.certified:
             signers = tallies.signers_of(work, work.certified)
             workers.note_deliveries(state, signers.intersection(work.crew))
-            if not (work.missed or tallies.is_delivered(attempt, work)):
-                _blame(state, attempt, at, signers | tallies.signers_of(work, tallies.LATE))
+            excused = signers | tallies.signers_of(work, tallies.LATE)
+            if not work.missed and (owing := tallies.owing(attempt, work) - excused):
+                _blame(state, attempt, at, frozenset(work.crew) - owing)
     workers.forgive_if_common(state, attempt.members, attempt.ring.hostile)
 
 

@@ -62,9 +62,11 @@ class CrewJob:
 
     @property
     def _was_replaced(self) -> bool:
-        """Helpers have certified the job. My share still spares me a miss, until the try ends."""
+        """The job has been certified without me. My share still spares me a miss, until the try ends."""
         attempt, work = self._stage.attempt, self._work
-        return bool(attempt.has_helpers and work.certified) and not tallies.is_delivered(attempt, work)
+        return bool(attempt.has_helpers and work.certified) and self._stage.ctx.me in tallies.owing(
+            attempt, work
+        )
 
     def _computed(self, outcome: Outcome) -> None:
         stage, job = self._stage, self._work.job
@@ -139,7 +141,9 @@ class CrewJob:
     def _excuse(self) -> list[Tally]:
         """With helpers at work, the try may end before my job does. That should cost me no miss."""
         stage, work = self._stage, self._work
-        is_overtaken = self.signing.is_helped or self._was_replaced
+        is_overtaken = (
+            self.signing.is_helped or self._was_replaced or stage.ctx.me in (stage.attempt.extras or ())
+        )
         if self.signing.mine or not is_overtaken or stage.ctx.me in tallies.has_signed(work):
             return []
         self._late = self._late or Shares((stage.ctx.me,), self.signing.shares.sign(tallies.LATE))
