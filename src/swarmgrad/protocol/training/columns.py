@@ -1,8 +1,9 @@
 """Adding up columns, and gathering the certificates of all slices.
 
 Each of the first crews adds up one column, unless it has failed at its job. Then another crew does.
-If a column has no certificate after a wait, the crews on both sides add it up too. After each further wait
-about three times as many do, until all of them do.
+A crew that lacks a few shares pleads with its nearest neighbours in the ring, whose shares add up with its own.
+If a column still has no certificate, the crews on both sides add it up too. After each further wait about
+three times as many do, until all of them do.
 """
 
 from collections.abc import Callable
@@ -20,6 +21,10 @@ from swarmgrad.protocol.types.jobs import Plan
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.training_messages import SLICE, Input, Part, Proof, SliceShare
 
+import os
+GRACE_WAITS = float(os.environ.get("GW", 1 / 4))
+"""Mates may lag behind most of the crew by so much, before I plead."""
+
 
 class Columns:
     """The work on one plan, which the ledger may not have fixed yet."""
@@ -30,9 +35,10 @@ class Columns:
         plan: Plan,
         on_slice: Callable[[SliceShare, Blob], None],
         on_proof: Callable[[Proof], None],
+        on_plea: Callable[[int], None],
     ) -> None:
         self._stage, self.plan, self._on_slice = stage, plan, on_slice
-        self._on_proof = on_proof
+        self._on_proof, self._on_plea = on_proof, on_plea
         self.scope = stage.scope.child()
         self.names = plan.slice_names(stage.view.domain.run_id)
         jobs = {update.job for update in plan.updates}
@@ -47,6 +53,9 @@ class Columns:
         self._dissents = Quota(DISSENTS_PER_SIGNER)
         self._started: set[int] = set()
         self._mine: dict[int, SliceShare] = {}
+        self._asked: dict[int, set[PeerId]] = {}
+        """For each column of my crew that most of us have signed, those with whom I have pleaded."""
+        self._pleaders: dict[int, set[PeerId]] = {}
 
     def _deal(self) -> list[int]:
         """The crew of each column. It follows from the plan alone, so all members agree on it."""
@@ -148,6 +157,33 @@ class Columns:
             stage.send(sorted(set(certificate.signed.signers) - stage.linked - {stage.ctx.me}), proof)
             stage.send(sorted(stage.linked), proof)
             self._on_proof(proof)
+        elif column not in self.proofs and sender in self.crew(column):
+            self._on_crews_share(sender, column)
+
+    def _on_crews_share(self, sender: PeerId, column: int) -> None:
+        """Only a plea brings such a share to another crew. One liar's would double the inputs for nothing."""
+        stage, crew = self._stage, self.crew(column)
+        if stage.ctx.me not in crew:
+            (pleaders := self._pleaders.setdefault(column, set())).add(sender)
+            if 3 * len(pleaders) > len(crew) and self.is_within_reach(stage.ctx.me, column, 1):
+                self._on_plea(column)
+        elif column not in self._asked and 2 * len(self._signers(column)) >= len(crew):
+            self._asked[column] = set()
+            stage.after(lambda: GRACE_WAITS * stage.timing.wait, lambda: self._plead(column))
+
+    def _signers(self, column: int) -> set[PeerId]:
+        """Of my own root."""
+        mine = self._mine.get(column)
+        return self._collector(column).signers(Result("root", mine.root)) if mine else set()
+
+    def _plead(self, column: int) -> None:
+        """Whoever has not answered within half a wait counts as a gap, and others are asked."""
+        stage, asked = self._stage, self._asked[column]
+        if self.scope.open and column not in self.proofs and not self.waits:
+            chosen = helpers.nearest(stage.attempt, self.crew(column), self._signers(column), asked)
+            asked.update(chosen)
+            stage.send(chosen, self._mine[column])
+            stage.after(lambda: stage.timing.wait / 2, lambda: self._plead(column))
 
     def on_proof(self, proof: Proof) -> None:
         column = proof.part.column

@@ -36,6 +36,9 @@ from swarmgrad.protocol.types.training_messages import (
 
 EARLY_MESSAGES = 16
 """So many of each member's messages are kept until I have the plan that they are about."""
+import os
+PLEADING_WAITS = float(os.environ.get("PW", 1))
+"""The first widening comes so much later than the others, since a few helpers cost far less."""
 
 
 class Exchange:
@@ -132,7 +135,7 @@ class Exchange:
         self._compute()
 
     def help_with(self, column: int) -> None:
-        """A crew that is short of signers for its job will be short of them for its column too."""
+        """Its crew is short of signers for it, or for its job, and then will be for the column too."""
         stage = self._stage
         if column < stage.attempt.columns and column not in stage.helped:
             stage.helped.add(column)
@@ -250,7 +253,7 @@ class Exchange:
                 stage.held.pop(part, None)
                 self._unconfirmed.pop(part, None)
         old, is_first = self.columns, self.columns is None
-        planned = self.columns = Columns(stage, plan, partial(self._on_slice, stage.ctx.me), self._confirm)
+        planned = self.columns = Columns(stage, plan, partial(self._on_slice, stage.ctx.me), self._confirm, self.help_with)
         self.stored, self._slices, self._planned_at = None, 0, stage.ctx.now
         # If the new slices have the old ones' names, nobody may take them to be delivered.
         for peer in stage.wide if old and old.tag == planned.tag else ():
@@ -264,7 +267,7 @@ class Exchange:
         self.intake.review(stage.offered_by)
         self.intake.ask_for(part for column in sorted(stage.helped) for part in planned.inputs_of(column))
         stage.after(lambda: stage.timing.wait / 2, lambda: self._ask(planned))
-        self._widen_later(planned)
+        stage.after(lambda: PLEADING_WAITS * stage.timing.wait, lambda: self._widen_later(planned))
 
     def _inputs_wanted(self, planned: Columns) -> list[Part]:
         return [part for column in planned.duties() for part in planned.inputs_of(column)]

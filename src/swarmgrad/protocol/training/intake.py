@@ -16,6 +16,8 @@ from swarmgrad.protocol.types.training_messages import MAX_PARTS, Ask, Drop, Got
 
 EXTRA_SUPPLIERS = 32
 """Most members that can be dialled may be hostile, so many are asked."""
+ASKED_MAKERS = 2
+"""A column waits for the last of its inputs, so one silent maker must not hold any of them up."""
 MOST_OFFERED = 8 * MAX_PARTS
 """I remember so many offered parts of one member in a try."""
 UNTIMED_SHARE = 3 / 4
@@ -84,7 +86,7 @@ class Intake:
                 makers.sort(
                     key=lambda p: (part in self._asked.get(p, ()), self._penalty(p), p not in ctx.links)
                 )
-                for maker in makers[:1]:
+                for maker in makers[: 1 if order else ASKED_MAKERS]:
                     asks.setdefault(maker, []).append(part)
         self._ask(asks)
 
@@ -226,6 +228,8 @@ class Intake:
         """How I can get this part once the try is over, if I lack so many."""
         stage, timing, order, due = self._stage, self._stage.timing, self._orders.get(part), 0.0
         offerers = stage.offered_by.get(part, set()).difference(stage.ctx.detector.owing)
+        if len(offerers) < lacking:
+            offerers |= stage.linked.difference(stage.ctx.detector.owing)
         if order and not self._penalty(order.source):
             # A source finishes the part that it is sending, and drops the others.
             sending = min(self._sources[order.source].part_seconds, timing.wait) + timing.round_trip
