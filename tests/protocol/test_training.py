@@ -160,6 +160,14 @@ def test_slices_reach_everybody_without_their_certificates(monkeypatch):
         )
 
 
+def test_a_few_neighbours_make_up_for_the_shares_that_a_slice_lacks(monkeypatch):
+    monkeypatch.setattr(Columns, "widen", lambda _: None)
+    swarm = warm(40, NoSlices)
+    tries = swarm.training.tries
+    assert steps_per_second(swarm) > steps_per_second(warm(40)) / 2
+    assert swarm.training.tries == tries + 8
+
+
 def test_honest_members_spread_each_liars_wrong_slices_only_once(monkeypatch):
     """Certificates come late here, so there is time to pass the slices on."""
     swarm, spread, on_share = Trainers(40, NoCertificates), [], Columns.on_share

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import evidence, queue, standing, tallies
 from swarmgrad.protocol.rules.draft import Draft
-from swarmgrad.protocol.rules.state import Training
+from swarmgrad.protocol.rules.state import Training, Try
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.blocks import StepRecord
 from swarmgrad.protocol.types.entries import Model, Publication, Result, Step
@@ -62,6 +62,12 @@ def enter(draft: Draft, step: Step) -> None:
     _publish(training, step.before)
     for name, root in zip(names, roots, strict=True):
         evidence.settle(draft, attempt, name, root)
+    take(draft, attempt, plan, roots)
+
+
+def take(draft: Draft, attempt: Try, plan: Plan, roots: tuple[bytes, ...]) -> None:
+    """What a valid step does to the state. Members also do this to a draft, to foresee their next jobs."""
+    training = draft.state.training
     attempt.phase = "stepped"
     training.last_step = record_of(draft, plan, roots)
     training.step += 1

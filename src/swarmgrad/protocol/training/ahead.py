@@ -1,7 +1,7 @@
 """Working on the next step while the members vote on this one.
 
-A member that holds a fixed plan's whole aggregate knows the next parameters, and can guess its next job. It
-signs the result only if the ledger then commits that very step and deals it that very job.
+A member that holds a fixed plan's whole aggregate knows the next parameters, and the rules tell it its next
+job. It signs the result only if the ledger then commits that very step and deals it that very job.
 """
 
 from collections.abc import Callable, Sequence
@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core, Scope
-from swarmgrad.protocol.rules import course, dealing, queue, standing, steps
+from swarmgrad.protocol.rules import course, standing, steps
 from swarmgrad.protocol.rules.state import Work
 from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.training.jobs import Computed, ComputeUpdate, Outcome, PrepareStep
@@ -25,6 +25,8 @@ LONGEST_JOB_BLOCKS, LONGEST_BATCH_BLOCKS = 10, 3
 
 A wrong guess is given up only between two batches, so a longer batch could cost more than it gains.
 """
+BLOCK_ROUND_TRIPS = 3
+"""The guess for a block that I have not timed."""
 
 
 @dataclass
@@ -51,29 +53,35 @@ class Ahead:
     def begin(self, stage: "Stage", plan: Plan, slices: Sequence[Blob]) -> None:
         """Call this once my model is at the step before the plan's."""
         ctx, draft, roots = self._ctx, stage.view.draft(), tuple(blob.digest for blob in slices)
-        step = steps.record_of(draft, plan, roots)
-        queue.count(draft.state.training, plan.batches)
-        work = next((work for work in dealing.foresee(draft, 1) if ctx.me in work.crew), None)
+        step, training = steps.record_of(draft, plan, roots), draft.state.training
+        if training.current:
+            steps.take(draft, training.current, plan, roots)
+            course.advance(draft)
+        works, columns = (training.current.works, training.current.columns) if training.current else ([], 0)
+        work = next((work for work in works if ctx.me in work.crew and not work.is_trial), None)
         self._forget()
         guess = self._guess = Guess(ctx.forever.child(), step)
 
         def prepared(state_hash: bytes | None) -> None:
             guess.state_hash = state_hash
-            if state_hash and work and self._is_worth_guessing(stage, plan, work):
-                stage.host.loader.gather(work, guess.scope, lambda: self._compute(stage, work, guess))
+            if state_hash and work and self._is_worth_guessing(stage, work):
+                stage.host.loader.gather(
+                    work, guess.scope, lambda: self._compute(stage, work, columns, guess)
+                )
 
         guess.scope.run(PrepareStep(step, slices), prepared)
 
-    def _is_worth_guessing(self, stage: "Stage", plan: Plan, work: Work) -> bool:
-        """A failed job changes the crews and returns its batches. A lone voter waits for no votes."""
-        view, timing, is_full = stage.view, stage.timing, len(plan.updates) == len(stage.attempt.works)
+    def _is_worth_guessing(self, stage: "Stage", work: Work) -> bool:
+        """A lone voter waits for no votes."""
+        view, timing = stage.view, stage.timing
         is_last = view.step + 1 == view.run.last_step(self._ctx.options.stop_at)
         blocks = min(LONGEST_JOB_BLOCKS / len(work.job.batches), LONGEST_BATCH_BLOCKS)
-        is_short = len(view.voters) > 1 and timing.batch_ms < 1000 * blocks * timing.pace.typical("votes", 0)
+        votes = timing.pace.typical("votes", BLOCK_ROUND_TRIPS * timing.round_trip)
+        is_short = len(view.voters) > 1 and timing.batch_ms < 1000 * blocks * votes
         is_steady = not (view.state.amendments.pending or stage.computes_twice)
-        return self.guesses_jobs and is_full and is_short and is_steady and not is_last
+        return self.guesses_jobs and is_short and is_steady and not is_last
 
-    def _compute(self, stage: "Stage", work: Work, guess: Guess) -> None:
+    def _compute(self, stage: "Stage", work: Work, columns: int, guess: Guess) -> None:
         def computed(outcome: Outcome) -> None:
             if guess.then:
                 guess.then(outcome)
@@ -83,7 +91,7 @@ class Ahead:
                 self._forget()
 
         if stage.scope.open:
-            job = ComputeUpdate(work.job, work.name, stage.attempt.columns, False, lambda: guess.scope.open)
+            job = ComputeUpdate(work.job, work.name, columns, False, lambda: guess.scope.open)
             guess.job, guess.began = job, self._ctx.now
             guess.scope.run(job, computed)
 

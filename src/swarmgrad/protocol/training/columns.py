@@ -1,7 +1,7 @@
 """Adding up columns, and gathering the certificates of all slices.
 
 Each of the first crews adds up one column, unless it has failed at its job. Then another crew does.
-A crew that lacks a few shares pleads with its nearest neighbours in the ring, whose shares add up with its own.
+A crew that lacks a few shares pleads with its neighbours in the ring, whose shares add up with its own.
 If a column still has no certificate, the crews on both sides add it up too. After each further wait about
 three times as many do, until all of them do.
 """
@@ -21,9 +21,8 @@ from swarmgrad.protocol.types.jobs import Plan
 from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.training_messages import SLICE, Input, Part, Proof, SliceShare
 
-import os
-GRACE_WAITS = float(os.environ.get("GW", 1 / 4))
-"""Mates may lag behind most of the crew by so much, before I plead."""
+GRACE_WAITS = 1 / 3
+"""Mates may lag behind most of the crew by so much, before I plead. A shorter grace made calm steps slower."""
 
 
 class Columns:
@@ -149,6 +148,7 @@ class Columns:
 
     def on_share(self, sender: PeerId, share: SliceShare) -> None:
         stage, column = self._stage, share.part.column
+        stage.ctx.detector.answered(sender, "share", late=True)
         certificate = self._collector(column).add(sender, Result("root", share.root), share.signature)
         if certificate and column not in self.proofs:
             proof = self.proofs[column] = Proof(
@@ -169,7 +169,9 @@ class Columns:
                 self._on_plea(column)
         elif column not in self._asked and 2 * len(self._signers(column)) >= len(crew):
             self._asked[column] = set()
-            stage.after(lambda: GRACE_WAITS * stage.timing.wait, lambda: self._plead(column))
+            hopeful = [mate for mate in crew if not stage.ctx.detector.silence(mate, "share")]
+            waits = GRACE_WAITS if stage.attempt.certifies(hopeful) else 0
+            stage.after(lambda: waits * stage.timing.wait, lambda: self._plead(column))
 
     def _signers(self, column: int) -> set[PeerId]:
         """Of my own root."""
@@ -180,7 +182,10 @@ class Columns:
         """Whoever has not answered within half a wait counts as a gap, and others are asked."""
         stage, asked = self._stage, self._asked[column]
         if self.scope.open and column not in self.proofs and not self.waits:
-            chosen = helpers.nearest(stage.attempt, self.crew(column), self._signers(column), asked)
+            crew, signers = self.crew(column), self._signers(column)
+            for mate in () if asked else set(crew) - signers:
+                stage.ctx.detector.timed_out(mate, "share")
+            chosen = helpers.nearest(stage.attempt, crew, signers, asked)
             asked.update(chosen)
             stage.send(chosen, self._mine[column])
             stage.after(lambda: stage.timing.wait / 2, lambda: self._plead(column))

@@ -36,8 +36,7 @@ from swarmgrad.protocol.types.training_messages import (
 
 EARLY_MESSAGES = 16
 """So many of each member's messages are kept until I have the plan that they are about."""
-import os
-PLEADING_WAITS = float(os.environ.get("PW", 1))
+PLEADING_WAITS = 1
 """The first widening comes so much later than the others, since a few helpers cost far less."""
 
 
@@ -253,7 +252,9 @@ class Exchange:
                 stage.held.pop(part, None)
                 self._unconfirmed.pop(part, None)
         old, is_first = self.columns, self.columns is None
-        planned = self.columns = Columns(stage, plan, partial(self._on_slice, stage.ctx.me), self._confirm, self.help_with)
+        planned = self.columns = Columns(
+            stage, plan, partial(self._on_slice, stage.ctx.me), self._confirm, self.help_with
+        )
         self.stored, self._slices, self._planned_at = None, 0, stage.ctx.now
         # If the new slices have the old ones' names, nobody may take them to be delivered.
         for peer in stage.wide if old and old.tag == planned.tag else ():
