@@ -38,6 +38,17 @@ def test_each_job_is_computed_once_and_during_the_votes():
     assert max(Counter((host.number, job.name) for host, job, _ in updates).values()) == 1
 
 
+def test_members_foresee_their_jobs_when_the_crews_change():
+    swarm = distant_swarm(20)
+    updates, crews = jobs_begun(swarm, ComputeUpdate), swarm.view.crews
+    swarm.pause(swarm.hosts[crews[0][0]])
+    swarm.expect(lambda: swarm.view.crews != crews, 100)
+    ahead = {(host.number, job.name) for host, job, view in updates if job.job.step == view.step + 1}
+    works = swarm.view.state.training.current.works
+    dealt = {(member, work.name) for work in works for member in work.crew}
+    assert len(dealt & ahead) > 0.75 * len(dealt)
+
+
 def test_columns_are_added_up_before_the_ledger_has_the_plan():
     swarm = distant_swarm()
     slices = jobs_begun(swarm, ComputeSlice)

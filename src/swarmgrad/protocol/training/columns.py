@@ -22,7 +22,7 @@ from swarmgrad.protocol.types.run import PeerId
 from swarmgrad.protocol.types.training_messages import SLICE, Input, Part, Proof, SliceShare
 
 GRACE_WAITS = 1 / 3
-"""Mates may lag behind most of the crew by so much, before I plead. A shorter grace made calm steps slower."""
+"""Mates may lag behind most of the crew by so much, before I plead. Less made calm steps slower."""
 
 
 class Columns:

@@ -227,9 +227,7 @@ class Intake:
     def prospects(self, part: Part, lacking: int) -> Offered:
         """How I can get this part once the try is over, if I lack so many."""
         stage, timing, order, due = self._stage, self._stage.timing, self._orders.get(part), 0.0
-        offerers = stage.offered_by.get(part, set()).difference(stage.ctx.detector.owing)
-        if len(offerers) < lacking:
-            offerers |= stage.linked.difference(stage.ctx.detector.owing)
+        offerers = stage.offered_by.get(part, ())
         if order and not self._penalty(order.source):
             # A source finishes the part that it is sending, and drops the others.
             sending = min(self._sources[order.source].part_seconds, timing.wait) + timing.round_trip
