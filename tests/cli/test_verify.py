@@ -23,6 +23,7 @@ from swarmgrad.node.inspect.bans import Ban, Dispute, recompute
 from swarmgrad.node.inspect.offline import Reader
 from swarmgrad.node.inspect.verification import verify
 from swarmgrad.node.storage.store import Store
+from swarmgrad.numeric.model import Model
 from swarmgrad.protocol.rules import ledger
 from swarmgrad.protocol.rules.events import Conviction
 from swarmgrad.protocol.rules.state import State
@@ -364,3 +365,12 @@ def test_an_export_replaces_an_earlier_export_of_its_run(home, cli, tmp_path):
     for _ in range(2):
         cli("export", home, tmp_path / "model")
     assert exported(tmp_path / "model")[1]["step"] == str(STEPS)
+
+
+def test_the_steps_that_the_radii_have_shortened_are_named(original, cli, monkeypatch):
+    def count(model, taken, usual=Model._count):
+        usual(model, taken)
+        model.kept = 0.25 if model.step in (3, 4) else 1.0
+
+    monkeypatch.setattr(Model, "_count", count)
+    assert "The clipping radii shortened steps 3 to 4, at worst a slice to 25%." in cli("verify", original)
