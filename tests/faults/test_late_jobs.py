@@ -8,6 +8,7 @@ from swarmgrad.crypto.hashing import derive
 from swarmgrad.lab.attacks import BUILT_IN, Attack
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.protocol import effects as fx
+from swarmgrad.protocol.rules import workers
 from swarmgrad.protocol.training.jobs import ComputeSlice, ComputeUpdate
 from swarmgrad.protocol.types.entries import Result, Shares, Tally, TimeUp
 from swarmgrad.protocol.types.training_messages import (
@@ -170,3 +171,10 @@ def test_a_slow_extra_gets_no_further_miss():
     host.profile.gradient_seconds = 5
     swarm.advance(2)
     assert swarm.view.state.workers.scores == {host.number: 1}
+
+
+def test_a_liar_that_has_each_long_job_repeated_is_soon_benched():
+    swarm = WatchedSwarm(8, gradient=120, hostile=[5], attack="straggle", first_step=2)
+    swarm.advance(4, seconds=2000)
+    assert workers.benched(swarm.view.rules, swarm.view.state) == [5]
+    assert swarm.view.state.workers.scores.keys() == {5}

@@ -106,6 +106,22 @@ def test_a_member_that_is_heard_before_the_step_gets_no_miss(word):
     assert not bench.state.workers.scores
 
 
+@pytest.mark.parametrize("word", ["its share", "that it is late"])
+def test_a_member_that_is_long_overdue_gets_a_miss_whatever_it_signs(word):
+    bench = Bench(20).begin()
+    work, certificates = helped(bench, late := bench.current.crews[0][0])
+    mates = bench.tally(work.name, set(work.crew) - {late})
+    excuses = [] if word == "its share" else [bench.tally(work.name, [late], tallies.LATE)]
+    bench.commit(*certificates[:-1], *excuses, bench.time_up("jobs"))
+    bench.commit(mates)
+    for _ in range(2):
+        assert not bench.state.workers.scores
+        bench.commit()
+    bench.commit(certificates[-1], bench.tally(work.name, [late]))
+    bench.commit(bench.step())
+    assert bench.training.last_step.batches == 20 and bench.state.workers.scores == {late: 1}
+
+
 def test_a_whole_crew_that_says_that_it_is_late_certifies_nothing():
     bench = Bench(20).begin()
     work = bench.current.works[0]

@@ -4,6 +4,8 @@ No single leader decides who was late. After a quorum's `TimeUp`, several differ
 block, and one honest leader among them is enough to add whatever the others have left out.
 """
 
+from msgspec import UNSET
+
 from swarmgrad.errors import Invalid
 from swarmgrad.protocol.rules import leaders, odds, roll
 from swarmgrad.protocol.rules.draft import Draft
@@ -22,7 +24,7 @@ def enter_time_up(draft: Draft, entry: TimeUp) -> None:
     draft.check_quorum(entry.signed, draft.domain.time_up(entry.phase, entry.number))
     if entry.phase == "jobs" and subject.has_helpers:
         # The block shows all members which jobs are late.
-        subject.has_overtime = True
+        subject.overtime = Closing()
     else:
         subject.closing = Closing()
 
@@ -35,9 +37,20 @@ def closes(draft: Draft, subject: Try) -> bool:
     """Count this block's maker, and say whether enough leaders have now had their turn."""
     if subject.closing is None:
         return False
-    state = draft.state
     subject.closing = Closing(subject.closing.leaders | {draft.maker})
+    return _are_enough(draft.state, subject.closing)
+
+
+def is_too_late(draft: Draft, subject: Try) -> bool:
+    """Whether this block completes as many leaders in overtime. No leader hurries for that."""
+    if subject.overtime is UNSET or _are_enough(draft.state, subject.overtime):
+        return False
+    subject.overtime = Closing(subject.overtime.leaders | {draft.maker})
+    return _are_enough(draft.state, subject.overtime)
+
+
+def _are_enough(state: State, turns: Closing) -> bool:
     awake = sum(roll.is_here(state, voter) for voter in state.seats.voters)
     # All the demoted may be honest, which leaves the hostile a larger share of the turns.
     leading = awake - len(leaders.demoted(state))
-    return len(subject.closing.leaders) >= odds.closers(state.seats.hostile, leading)
+    return len(turns.leaders) >= odds.closers(state.seats.hostile, leading)

@@ -204,7 +204,7 @@ class Try(Part, kw_only=True):
     plan: Plan | None = None
     roots: dict[bytes, bytes] = {}
     """The certified root of each update and slice, by the name of its job."""
-    has_overtime: bool | UnsetType = UNSET
+    overtime: Closing | UnsetType = UNSET
     closing: Closing | None = None
     misses: dict[PeerId, bytes] | UnsetType = UNSET
     """Who has got a miss in this try, with the root whose certificate would take it back, if there is one.
@@ -213,6 +213,10 @@ class Try(Part, kw_only=True):
     """
     exhibits: tuple[Tally, ...] | UnsetType = UNSET
     """The roots that members have signed at their last chance."""
+
+    @property
+    def has_overtime(self) -> bool:
+        return self.overtime is not UNSET
 
     @property
     def deadline(self) -> Deadline | None:

@@ -68,6 +68,8 @@ def conclude(draft: Draft) -> bool:
     training, attempt = draft.state.training, draft.state.training.current
     if attempt is None:
         return True
+    if attempt.phase == "jobs" and closing.is_too_late(draft, attempt):
+        _blame_the_overdue(draft.state, attempt)
     if attempt.phase == "jobs" and closing.closes(draft, attempt):
         _give_misses(draft.state, attempt)
         _fix_plan(draft, attempt)
@@ -95,6 +97,14 @@ def _give_misses(state: State, attempt: Try) -> None:
             _blame(state, attempt, at, _excused(work))
     if attempt.misses is UNSET:
         workers.forgive_if_common(state, attempt.members, attempt.ring.hostile)
+
+
+def _blame_the_overdue(state: State, attempt: Try) -> None:
+    """Otherwise a member could have each of its long jobs repeated, and sign at the end for nothing."""
+    for at, work in enumerate(attempt.works):
+        if not tallies.is_delivered(attempt, work):
+            results = (claim.signers for claim in work.claims if claim.result != tallies.LATE)
+            _blame(state, attempt, at, frozenset[PeerId]().union(*results))
 
 
 def _review_crews(state: State, attempt: Try) -> None:
