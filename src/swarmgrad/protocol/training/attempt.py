@@ -15,7 +15,7 @@ from swarmgrad.protocol.types import training_messages as wire
 from swarmgrad.protocol.types.entries import Deadline, Model, Result, Step, Tally, TimeUp
 from swarmgrad.protocol.types.run import PeerId
 
-OVERTIMES = 3
+OVERTIMES = 4
 """The overtime has so many parts, each half as long as the jobs had. In each, helpers come from farther."""
 
 

@@ -131,7 +131,8 @@ class CrewJob:
         """Whether the plan may be fixed without a certificate. A quorum's deadline can come before mine."""
         stage = self._stage
         is_settled = self.signing.is_split and (self._work.is_trial or not stage.attempt.has_helpers)
-        return stage.is_overdue or is_settled or bool(stage.attempt.has_overtime or stage.attempt.closing)
+        is_late = stage.is_overdue or self.signing.is_pleading
+        return is_late or is_settled or bool(stage.attempt.has_overtime or stage.attempt.closing)
 
     def entries(self) -> list[Tally]:
         if self.signing.certificate and not self._work.certified:

@@ -17,6 +17,8 @@ from swarmgrad.protocol.types.training_messages import HelperShare, Plea
 
 COLUMN_WAITS = 1 / 8
 """A column costs its helpers a whole vector. A member that is only late has so long to show that."""
+PLEADING_PARTS = 2
+"""Of the overtime. A crew's only signers may be liars, who never plead."""
 
 
 class Repeats:
@@ -98,8 +100,11 @@ class Repeats:
     def reach_farther(self) -> None:
         """Nor can a crew that has vanished. So in overtime I take over unasked."""
         for place in self._before_me():
-            # A crew with any share in the ledger is left to its own pleas at first.
-            if self._reach > 1 or not self._stage.attempt.works[place].claims:
+            # A needless repeat can hold up my next job, so a crew with a share in the ledger may plead first.
+            is_next = self._crew_of(place) == (self._stage.crew_of[self._stage.ctx.me] - 1) % len(
+                self._stage.attempt.crews
+            )
+            if not self._stage.attempt.works[place].claims or (is_next and self._reach > PLEADING_PARTS):
                 self._take_over(place)
         self._reach += 1
         self.on_block()

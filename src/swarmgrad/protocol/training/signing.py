@@ -30,7 +30,7 @@ class Signing:
         """Those who get my share."""
         self._results: dict[PeerId, Result] = {}
         self._asked: set[PeerId] = set()
-        self._has_proof = self._has_majority = self._is_pleading = False
+        self._has_proof = self._has_majority = self.is_pleading = False
         self._waiting_since: float | None = None
 
     @property
@@ -145,7 +145,7 @@ class Signing:
     def review(self) -> None:
         """Call this whenever I may have lost hope in a mate."""
         stage, mine = self._stage, self.mine
-        if not (mine and self._may_plead) or self._is_pleading:
+        if not (mine and self._may_plead) or self.is_pleading:
             return
         if self._place < SEEDING_CREWS and stage.view.state.rings.call and not stage.is_overdue:
             return
@@ -157,7 +157,7 @@ class Signing:
             self._plead()
         elif (has_half or attempt.has_overtime) and self._waiting_since is None:
             self._waiting_since = stage.ctx.now
-            stage.after(self._grace, lambda: None if self._is_pleading else self._plead())
+            stage.after(self._grace, lambda: None if self.is_pleading else self._plead())
 
     def _grace(self) -> float:
         """A mate may still be fetching the last step, or may not have worked ahead as I have."""
@@ -180,7 +180,8 @@ class Signing:
         stage, workers = self._stage, self._stage.view.state.workers
         if not (self.mine and self._may_plead):
             return
-        self._is_pleading = True
+        self.is_pleading = True
+        stage.host.changed()
         # Those who have lately failed are asked last.
         doubted = {m for m in stage.crew_of if m in workers.scores or m not in workers.ready}
         signers, crew = self.shares.signers(self.mine.result), self.work.crew
