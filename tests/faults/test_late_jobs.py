@@ -173,8 +173,9 @@ def test_a_slow_extra_gets_no_further_miss():
     assert swarm.view.state.workers.scores == {host.number: 1}
 
 
-def test_a_liar_that_has_each_long_job_repeated_is_soon_benched():
-    swarm = WatchedSwarm(8, gradient=120, hostile=[5], attack="straggle", first_step=2)
+@pytest.mark.parametrize("seconds", [3, 120])
+def test_a_liar_that_has_each_job_repeated_is_soon_benched(seconds):
+    swarm = WatchedSwarm(8, gradient=seconds, hostile=[5], attack="straggle", first_step=2)
     swarm.advance(4, seconds=2000)
     assert workers.benched(swarm.view.rules, swarm.view.state) == [5]
     assert swarm.view.state.workers.scores.keys() == {5}

@@ -8,7 +8,7 @@ import random
 from collections import Counter
 
 from swarmgrad.errors import Invalid
-from swarmgrad.protocol.rules import clock, ledger, odds, standing, tallies
+from swarmgrad.protocol.rules import clock, closing, ledger, odds, standing, tallies
 from swarmgrad.protocol.rules.events import Conviction, LeftOut
 from swarmgrad.protocol.training import helpers
 from swarmgrad.protocol.training.attempt import OVERTIMES
@@ -189,7 +189,7 @@ class Swarm(Bench):
     def _is_urgent(self, entries):
         """Leaders hurry only for what the honest wait for, so that attackers cannot spin their order."""
         current = self.current
-        if current and current.closing:
+        if closing.is_under_way(self.state):
             return True
         if any(
             isinstance(e, Step | TimeUp) or (isinstance(e, Announcement) and not current) for e in entries

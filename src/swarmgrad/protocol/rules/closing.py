@@ -30,7 +30,11 @@ def enter_time_up(draft: Draft, entry: TimeUp) -> None:
 
 
 def is_under_way(state: State) -> bool:
-    return bool(state.training.current and state.training.current.closing)
+    """Whether leaders should make their blocks at once, to show who is late."""
+    if (attempt := state.training.current) is None:
+        return False
+    overtime = attempt.overtime if attempt.phase == "jobs" else UNSET
+    return attempt.closing is not None or (overtime is not UNSET and not _are_enough(state, overtime))
 
 
 def closes(draft: Draft, subject: Try) -> bool:
@@ -42,7 +46,7 @@ def closes(draft: Draft, subject: Try) -> bool:
 
 
 def is_too_late(draft: Draft, subject: Try) -> bool:
-    """Whether this block completes as many leaders in overtime. No leader hurries for that."""
+    """Whether this block completes as many leaders in overtime."""
     if subject.overtime is UNSET or _are_enough(draft.state, subject.overtime):
         return False
     subject.overtime = Closing(subject.overtime.leaders | {draft.maker})
