@@ -152,10 +152,10 @@ class Signing:
         attempt, workers, signers = stage.attempt, stage.view.state.workers, self.shares.signers(mine.result)
         awaited = {m for m in self.work.crew if m not in self._results and m in workers.ready}
         is_hopeless = stage.is_overdue or not attempt.certifies(signers | awaited)
-        has_half = 2 * len(signers) >= max(attempt.least, attempt.ring.need(0))
+        has_some = 3 * len(signers) >= max(attempt.least, attempt.ring.need(0))
         if self.is_own and is_hopeless:
             self._plead()
-        elif (has_half or attempt.has_overtime) and self._waiting_since is None:
+        elif (has_some or attempt.has_overtime) and self._waiting_since is None:
             self._waiting_since = stage.ctx.now
             stage.after(self._grace, lambda: None if self.is_pleading else self._plead())
 
