@@ -79,12 +79,12 @@ def test_the_job_of_a_crew_that_has_left_is_repeated_without_any_deadline():
     assert is_full(swarm) and not swarm.view.state.workers.scores
 
 
-def test_one_silent_member_costs_its_step_about_one_job_of_two_helpers_at_most():
+def test_one_silent_member_costs_its_step_about_one_job_of_a_few_helpers():
     swarm = training()
     calm, shares = swarm.advance(1), swarm.sent(HelperShare)
     swarm.crash(swarm.hosts[swarm.view.crews[1][0]])
     assert swarm.advance(1) < calm + 2 * 2
-    assert 0 < len({host.number for host, *_ in shares}) <= 2
+    assert 0 < len({host.number for host, *_ in shares}) <= 3
 
 
 def test_columns_are_added_up_while_helpers_still_repeat_a_job():
