@@ -12,7 +12,7 @@ MEMBERS, HOSTILE = 100, 15
 
 def test_no_choice_of_a_seed_lets_allies_lead_a_whole_closing():
     bench = Bench(MEMBERS, slack=5)
-    bench.commit(*(bench.announcement(member, batch_ms=1000) for member in range(MEMBERS)))
+    bench.commit(*(bench.announcement(member, batch_ms=100) for member in range(MEMBERS)))
     liar, successor = bench.view.leaders[:2]
     hostile = {liar, *bench.view.leaders[-(HOSTILE - 1) :]}
     first, *others = bench.current.works
