@@ -28,6 +28,7 @@ Every member of a crew computes the same job, and a result counts once enough of
 | [Crews on a ring](ring-rules.md) | What are the rules of format 7, and do they make steps under attack? | yes |
 | [Seeds and crew sizes](seeds-and-crew-sizes.md) | How does a large swarm get its shuffle although attackers withhold seeds, and how large are its crews? | yes |
 | [Guests in the ring](guests-in-the-ring.md) | How do members come and go without a new ring, and without spending the odds? | yes |
+| [Late jobs](late-jobs.md) | Who does the work of a crew that is short of signers, and how short can the bench then be? | yes |
 | [Unlike machines](unlike-machines.md) | Where does a step's time go when speeds and lines differ widely, and who should be in the crews? | yes |
 | [One check](one-check.md) | Can every task be checked by its roots, with no tolerance at all? | yes |
 | [Inexact checks](inexact-checks.md) | Why do tasks that are not exact run in float64? | in part |

@@ -16,7 +16,6 @@ A limit has an argument that no fix is possible.
 - [When fewer members came than expected, the optimizer changed in silence (US1)](short-steps-change-the-optimizer.md)
 - [An outage of the data spent the odds, so crews grew for good (LD4)](outage-spends-the-odds.md)
 - [Momentum moves a weight in the steps that give it no gradient](momentum-moves-idle-weights.md)
-- [A slowdown of the whole swarm benched honest members](slow-swarm-benches-the-honest.md)
 - [A newcomer got its seat before it knew any address but its inviter's (RC3)](seated-newcomer-knows-no-address.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)
 - [A stored plain run on unlike processors pauses after the upgrade](mixed-processors-pause-after-migration.md)
@@ -59,7 +58,6 @@ A limit has an argument that no fix is possible.
 - [A leaver took the last copy of the data with it (NE2, BA1, BA7)](leaver-takes-the-last-copy.md)
 - [Enrolment passed for a sign of life, and for a vote (I7, F2)](last-arrival-seats-the-dead.md)
 - [A widened task compares in float32 after a library's cast by `dtype`](single-times-lose-their-digits.md)
-- [Attackers can choose among rounding errors](trainers-rounding-is-a-choice.md)
 - [A tie or a large feature got honest machines convicted in float64](ties-convict-in-float64.md)
 - [A passing spell of errors gave up sound batches, or ended the run](errors-give-up-sound-batches.md)
 - [What only a script's loop did was dropped without a word (SC5, SC8, FR6)](only-the-loop-does-it.md)

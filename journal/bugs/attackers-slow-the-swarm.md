@@ -6,7 +6,9 @@
 
 **Limit.** A peer that has just fallen silent looks like a slow one, so it must be waited for once.
 
-**Open.** A lasting cost does not follow from that. In format 7, attackers can sign at the last moment, withhold slices and waste their turns as leaders, and none of that is a miss. With 15% hostile, [the rules alone](../ring-rules.md#the-rules-under-attack) kept at least 56% of the calm rate. `test_attackers_who_sign_at_the_last_moment_slow_the_swarm_only_at_first` in `tests/protocol/test_attacks.py` is a strict expected failure.
+**Fix.** From revision 2 [helpers repeat a late job](../late-jobs.md), and a member that overruns the deadline gets a miss although the job counts. `test_attackers_who_sign_at_the_last_moment_slow_the_swarm_only_at_first` and `test_a_liar_that_has_each_job_repeated_is_soon_benched` show it.
+
+**Open.** Attackers can still sign just before their helpers or the deadline, withhold slices and waste their turns as leaders, and none of that is a miss. No test shows that.
 
 In format 6, two of 14 simulated peers that trained and never checked lengthened every step from 3.5 s to 5.4 s. A long first step among 1,000 real peers was [never fully explained](../punching.md).
 

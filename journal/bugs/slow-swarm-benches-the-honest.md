@@ -41,4 +41,10 @@ The load of seed 711 then kept `progress` in one run. Its slowdown again gave fo
 
 **Test.** `test_the_crew_that_had_no_job_as_the_swarm_slowed_down_is_forgiven_too`.
 
-**Open.** While a swarm adapts to a slowdown, a minority with stale times can still miss twice. A member that crashes during its jobs gets misses too, since the ledger cannot tell a crash from a veto. `test_a_member_that_crashes_in_two_jobs_trains_again_soon` is a strict expected failure.
+## Crashes
+
+While a swarm adapts to a slowdown, a minority with stale times could still miss twice. A member that crashed during two jobs sat out 128 steps too, since the ledger cannot tell a crash from a veto.
+
+**Fix.** From revision 2 [a veto changes no byte](../late-jobs.md), so the first term is 8 steps, and eight delivered jobs wear off a miss.
+
+**Tests.** `test_a_member_that_crashes_in_two_jobs_trains_again_soon` and `test_a_member_that_crashes_now_and_then_is_never_benched`.

@@ -46,11 +46,11 @@ Each trainer can also withhold twice under each of f leaders before it is charge
 
 **Measured in format 6.** In 500 steps a leader left out 58 gradients before the fix and 6 after it, and a trainer with a shrunk batch 160 and 13. Those tests went with that format.
 
-**Limit.** Format 7 narrows this, but does not end it. A crew's member can veto its update, and the batches are rounded afresh when they return. Each veto is a miss, so the bench leaves an attacker about one in 128 steps.
+**At revision 1,** format 7 narrows this, but does not end it. A crew's member can veto its update, and the batches are rounded afresh when they return. Each veto is a miss, so the bench leaves an attacker about one in 128 steps.
 Three of 20 attackers then shifted a step by 0.0001 ± 0.0002 at 8 bits. With the bench switched off it was 0.004, and the total grew steadily. At 4 bits one attacker among eight gained 0.12 for each veto.
 Misses were also forgiven every 12 hours, which gave an attacker a choice in every twelfth step of an hour. That rule is deleted. A slowdown of everybody [no longer fills the bench](slow-swarm-benches-the-honest.md) either. It is still weaker if many honest members miss by turns, or if few are awake.
 With the bench and 4 bits, 512 steps gave 5 vetoes among 8 peers and 12 among 20. The shifts were -0.005 ± 0.003 and 0.008 ± 0.005, so ordinary rounding noise hides whether the bound of 0.001 holds there. By 0.12 for each veto it is about at that bound.
-The choice itself cannot be removed. A result counts only once its crew has signed the rounded bytes, so the last signer knows their error and can stay silent. A seed that is drawn after a first certificate only moves that veto to a second one. The batches cannot keep their error when they return, since they meet other parameters. So only the price of a veto and the number of bits are left.
+We thought that the choice itself could not be removed. A result counts only once its crew has signed the rounded bytes, so the last signer knows their error and can stay silent. A seed that is drawn after a first certificate only moves that veto to a second one. The batches cannot keep their error when they return, since they meet other parameters. So only the price of a veto and the number of bits are left.
 `test_the_bench_leaves_an_attacker_about_one_choice_of_rounding_in_128_steps` and `test_without_the_bench_coarse_rounding_errors_can_be_chosen` in `tests/lab/test_steering.py` show both sides.
 
 ## In rounds
@@ -78,8 +78,8 @@ A first set of runs let the rate fall to its end. Later rounds were then shorter
 | 4 bits where the run has no room for a liar | Not built. Such a run can invite more members later, and no amendment changes its bits |
 | **8 bits for all** | It deletes three special cases. The modelled worth at 1.3B on 20 Mbit/s falls by about a sixth, from 1.8 to 1.5 among 16 members. The [calm race](../worth.md#the-races-with-crews) gave 1.49, and a longer one at 4 bits had given 1.48 |
 
-**This remains.** The bench allows f attackers f vetoes in 128 steps, while a step has only one round for each crew, so its rounding error shrinks slowly. Among 100 members the shift is at the bound, and 8 bits are the most that the codec has.
-A count with the real codec, one veto in a step at most and normal noise gives 0.0007 among 100 members, 0.0015 among 400 and 0.003 among 1,000. Several vetoes in a step would gain more. `test_choices_of_rounding_in_the_rounds_of_a_large_swarm_stay_within_the_bound` is a strict expected failure.
+**This remained.** The bench allows f attackers f vetoes in 128 steps, while a step has only one round for each crew, so its rounding error shrinks slowly. Among 100 members the shift is at the bound, and 8 bits are the most that the codec has.
+A count with the real codec, one veto in a step at most and normal noise gives 0.0007 among 100 members, 0.0015 among 400 and 0.003 among 1,000. Several vetoes in a step would gain more.
 To forgive misses more slowly would not be enough. Each attacker begins with two misses to spare, and a run of rounds has only some hundreds of steps. Slices of more than 8 bits would help, and were not built. Single steps were simulated only up to 20 peers.
 
 **Triggers in rounds.** The outer SGD moves each weight in proportion to its shift, so the liars aim straight down the trigger's slope. Lies that filled the projection's room only ruined the model. With 3% of that room, unchecked lies raised the trigger to 1.0 and left a loss of 2.16, against 2.18 in a calm run.
@@ -89,3 +89,9 @@ With the default checks, five tactics left it between 0.000009 and 0.000011, aga
 python benchmarks/steering.py --peers 20 --steps 1024 --local-steps 4 --bits 4    # the line "chosen"
 python benchmarks/planting.py TEXT peers=20,steps=30,width=32,at=10,local_steps=8,room=0.03,tactic=calm/burst/turns/bias/slice/veto
 ```
+
+## Revision 2
+
+**Fix.** The argument supposed that a step goes on without the vetoed job. Neighbours now [repeat it](../late-jobs.md), so a veto changes no byte. Attackers can still change the number of crews, which the ledger rations. By a count with the real codec that leaves 0.0003 to 0.0009 from 8 to 1,000 members, in single steps and in rounds.
+
+**Tests.** `test_no_veto_changes_a_step_even_without_the_bench_and_at_four_bits`, `test_choices_among_widths_stay_within_the_bound_only_by_their_ration` and `test_choices_of_rounding_in_the_rounds_of_a_large_swarm_stay_within_the_bound`.

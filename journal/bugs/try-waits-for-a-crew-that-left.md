@@ -6,6 +6,6 @@
 
 **Cause.** Only certificates or a deadline end a try's jobs. The ledger does not ask whether the members that are still there could certify them.
 
-**Open.** It costs one deadline, and no data. A try could end as soon as no open job can be certified. The leavers would then still need their miss, or a notice would be a free veto, while their mates must get none. That is not built. A leaver goes on computing until its seat is gone, and in short steps it usually finishes its job. Such a rule would cut that job short, and give an honest leaver a miss that it does not get today.
+**Fix.** From revision 2 the next crew [repeats that job](../late-jobs.md) as soon as its own is done, and the leavers get no miss. `test_the_job_of_a_crew_that_has_left_is_repeated_without_any_deadline` shows it.
 
-**Test.** `test_a_step_does_not_wait_for_a_crew_that_has_left` is a strict expected failure.
+**Open.** That step takes the time of two jobs. A try whose only crew has left still waits for its deadline. `test_a_step_does_not_wait_for_a_crew_that_has_left` is a strict expected failure.
