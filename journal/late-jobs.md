@@ -59,7 +59,16 @@ With full steps, the bytes still depend on the number of crews, which sets the j
 
 The first ration let the width rise by half for nothing, which attackers among 400 could bring about. It is now two thirds. The count supposes that attackers look one step ahead, as all our earlier figures do. The first eight changes are free, so a much shorter run has more in each step.
 
-STEERING
+Vetoes themselves no longer take effect. Attackers chose among rounding errors at every chance, and the table has how many jobs they vetoed, how many of those a step then lacked, and the shift of the whole sum. That last figure is mostly the noise of errors that nobody chose.
+
+| Members and steps | They sign after the plan | They sign nothing, and have no bench |
+|---|---|---|
+| 20, 320 single steps | 68, 0; −0.0001 ± 0.0003 | 158, 0; 0.0002 ± 0.0003 |
+| 20, 320 rounds | 166, 0; −0.0003 ± 0.0007 | 148, 0; 0.0010 ± 0.0003 |
+| 100, 48 single steps | 51, 0; 0.0001 ± 0.0003 | 20, 0; 0.0005 ± 0.0003 |
+| 100, 48 rounds | 63, 0; −0.0005 ± 0.0013 | 20, 0; −0.0003 ± 0.0007 |
+
+Two more seeds of the cell at the bound gave −0.0003 ± 0.0008 and −0.0002 ± 0.0005. At revision 1, all 40 vetoes of the first cell took effect. `benchmarks/steering.py` makes both kinds of figure.
 
 ## The bench
 
@@ -80,6 +89,6 @@ A veto now costs only time, so the bench is for speed alone. The second miss ben
 - **A member that goes in the middle of a long job doubles that step.** At revision 1 it cost about two fifths of a step and its crew's batches.
 - **An attacker can still sign just before its helpers or the deadline,** and gets no miss. That costs what `last-moment` cost at revision 1, less the exchange in a swarm that begins on majorities. Only spare members help.
 - **A job that nobody certifies within the overtime is left for the next step.** That is still a choice for attackers who are also among several turns of helpers, and it costs them a miss.
-- **A large swarm waits for the plan's block,** since each member would have to check too many majorities. Its first attacked step takes 13 s, of which 9 pass before the plan.
+- **A large swarm waits for the plan's block,** since each member would have to check too many majorities. Among 300 the first attacked step takes 13 s, of which 9 pass before the plan. Among 1,000 real peers under `last-moment`, and before extras, 90% had their update after 6.6 s and the plan after 16.3. That fits one repeated job in nearly every step.
 - **In a first attacked step the columns are last.** In `home-attacked` the plan is known after 2.3 s and the inputs after 3.6, but the slices after 7.6, since their helpers must fetch inputs first.
 - **The ration can keep crews too large** after much coming and going, by up to two thirds.
