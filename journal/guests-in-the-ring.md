@@ -1,6 +1,19 @@
-# Guests in the ring
+# Guests in the ring, and spare members
 
-**Status: current.** The rules are in `rules/ring.py`, `rules/calls.py` and `rules/crews.py`.
+**Status: current.** The rules are in `rules/ring.py`, `rules/calls.py` and `rules/crews.py`, from revision 2 on.
+
+## The problem
+
+[1,800 real peers](where-the-time-goes.md#what-stands-in-the-way-of-70) made 58 batches a second while 2% came and went each minute, against 99 without turnover. A ring took no returning member, its gaps ate the crews' spare members, and a crew failed in most steps. Every change of a ring's members or pace took a call, and calls spend the run's odds. To protect those, leaving cost a miss, which [benched volunteers](bugs/breaks-bench-a-volunteer.md). [Attackers](bugs/calls-without-a-miss.md) and [outages](bugs/outage-spends-the-odds.md) spent the odds all the same.
+
+## The design
+
+1. **Guests.** A ring orders the whole census. Whoever could not train at the call is a guest, which counts as a signer and never as a gap.
+2. **The pace** is chosen anew for each try, without a call. So leaving, restarting and stating another time need no price.
+3. **Spare members follow failures.** A try with a crew that needed helpers raises the *strain*, and every other try lowers it by one. Crews get as many spare members as cost that percentage of a step. A spare costs about 4% where a batch takes 60 ms, and 20% where it takes 1 s.
+4. **A member that has been unheard for two ticks** gets no crew.
+5. **Calls are rationed.** Only a gain brings one, and each recent call raises the gain that the next must promise.
+6. **The best ring is kept.** A ring from a dear seed does not replace a quicker one, and the ring that is best for the whole census can return at any time.
 
 ## Why guests cost no odds
 
@@ -14,3 +27,59 @@ A call fixes two sets before its seed is known: the n members that are ready, an
 Nothing here depends on who is awake later, or on who is dealt into a crew. A member that joins after the call is no guest, since it could choose its number and so its place. A hashed ring's hash covers the set of guests too, so each order that attackers look at still costs them one hash.
 
 `tests/protocol/test_odds.py` goes through every order of small rings with guests of both kinds, and counts the chance for each ring of a long run by another formula.
+
+The other changes touch no certificate. A call still fixes its members before the seed and pays for it. Attackers may now choose among rings that have been paid for, but the budget is the sum over all of those. A ring that returns rests on the same assumption as one that was never replaced.
+
+## The race
+
+The simulator needs over ten minutes for a step of 1,800 members. So `turnover_model.py` plays them against the ledger's rules alone, at a minute for a run. A batch takes 150 to 250 ms, a block 2 s and the slices 4 s. Of the 270 attackers, three in ten are out of the crews and two in ten sign no job. One honest share in fifty comes too late. We chose that last figure so that the old rules lose about as much as they did on real peers. **The model has no links and no processor time, so it shows what the rules allow.**
+
+These are batches a second from 1,100 to 2,400 s, while as many come as go, with three seeds. Without turnover, both the old and the new rules make 131. Crews had no helpers yet, and the best ring was not yet kept.
+
+| Rules | 2% a minute | Calls | Steps with a failed crew |
+|---|---|---|--:|
+| Release 0.5.0 | 70, 85, 55 | 5, 5, 5 | 49% |
+| **Changes 1 to 5,** with steps that [stay full](short-steps.md) | **106, 99, 99** | 6, 6, 7 | 16% |
+| Without spare members | 63, 70, 55 | 4, 2, 4 | 68% |
+| Without guests | 104, 98, 98 | 9, 9, 9 | 13% |
+| The vanished stay in crews for six ticks | 96, 98, 89 | 7, 6, 7 | 20% |
+| Sooner calls, at a gain of a sixteenth | 96, 101, 112 | 8, 9, 8 | 14% |
+| Sleepers have places, and count as gaps | 105, 95, 111 | 2, 3, 3 | 9% |
+
+**So the spare members are nearly all of the gain in speed.** We had expected that of the guests, which instead save a third of the calls. The last row was a surprise too. Its ring is worse than a fresh one, but it does not wear out, and it keeps the first call's large allowance and cheap seed. That led to the next race, in which crews had helpers.
+
+| Rules | 2% a minute | Calls | 10% a minute, one seed |
+|---|---|---|--:|
+| Release 0.5.0 | 70, 85, 55 | 5, 5, 5 | 10 |
+| Changes 1 to 5 | 100, 90, 91 | 6, 6, 7 | 35 |
+| A call counts sleepers as gaps if that costs little (`lasting-rings.patch`) | 102, 82, 90 | 6, 8, 7 | 46 |
+| **Changes 1 to 6:** the best ring returns | **97, 90, 91** | 6, 6, 7 | **93** |
+| The same, with up to seven spare members in place of five | 97, 96, 93 | 7, 5, 7 | |
+
+The rule allows six. A lasting ring from a later call gains nothing, since it pays the later allowance and a dearer seed. The first ring has paid neither. Keeping it also bounds what calls can cost: once a fresh ring is no better than that one, calls cease.
+
+SIMULATED
+
+## Other things that lost
+
+| Idea | Result |
+|---|---|
+| Take sleepers out of a ring | Not built. Attackers can hide honest members from the ledger, and would choose which, so it breaks the odds |
+| An even price for all crews' seeds | It saves up to 2.3 of 13 doublings if 15% of a large crew are missing, and costs 1.2 if 2% are. That is one signer at most |
+| No crew after one tick of silence | 111 against 99 in one early run, and no clear gain later. But one hostile leader can hide a third of the voters for a tick, and so choose who works |
+| Expect the next seed to cost half of the last one's price | One dear seed then kept 100 members at a need of 11, where 8 was possible. Now three in a row must be dear |
+| Twelve points of strain for a failure in any swarm | With batches of 1 s, 100 members under the worst attack kept 49% of their calm rate, against 59% with six points, though two other seeds showed no difference. Spares also hide those who withhold from the bench. So a failure counts one point for every two crews |
+| A gentler decline of the allowance | By the formula it gains one doubling at the ten-thousandth call, and loses at the hundredth |
+
+## What the best liar does now
+
+- **Leave gaps in each new ring.** Two teams that take turns got at most one further call among 54, 100 or 400 members in one to two hours of the model. Whatever gain is feigned, calls come only about once in four minutes.
+- **Keep the strain high,** by breaking a crew now and then. The spares then cost at most 36% of the speed. That takes one more ally in a crew than it has spares.
+- **Make seeds dear,** by withholding in every crew. The present ring then stays.
+
+## What stands in the way
+
+- **Members that never sign use up the spares.** A crew that succeeds gives no miss, so they stay in it. In the model they are over half of those who are missing from a crew. Crews could count them as gaps, but the ledger does not show late shares reliably enough. That is untried.
+- **Later rings are dear.** The model's seeds cost up to 2^25, and its rings needed 13 to 21 signers where the first needed 10.
+- **A failed crew costs 13 s of a step of 17 s** in the model, since its helpers repeat a job of 50 batches. That happens in one step of eight.
+- **A single newcomer still waits for the next ring,** since it could choose its place in the present one. An eighth more members bring a call, and any gain does after an hour.

@@ -1,6 +1,6 @@
 # Seeds without drawers, and crews with members to spare
 
-**Status: current.** [Where the time goes](where-the-time-goes.md) has the runs on many machines that led to this.
+**Status: current.** [Where the time goes](where-the-time-goes.md) has the runs on many machines that led to this. Revision 2 has [other rules](guests-in-the-ring.md) for the pace, for calls and for spare members.
 
 ## The problem
 

@@ -78,7 +78,7 @@ The ledger shows the cause. A ring takes no new members, so a member that wakes 
 | A crew computes at most 40 batches | Fewer than 45 crews cannot fill a step | |
 | Slices take 6.6 s after the plan, where they took 4.7 s | About 2 s. We did not trace it | |
 
-None of these cures was tried. Each changes a rule of the ledger, and there was no time left to test that at this size. The first step of each fresh ring made 56 to 106 batches a second, so 70 may be within reach.
+[Guests in the ring](guests-in-the-ring.md) has since raced these cures in a model. The first step of each fresh ring made 56 to 106 batches a second, so 70 may be within reach.
 The causes of the miss at 120 are [as before](#what-stands-in-the-way-of-12-s).
 
 ### The faults and the checks

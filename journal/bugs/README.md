@@ -8,13 +8,10 @@ A limit has an argument that no fix is possible.
 
 - [Two members with addresses that cannot reach each other slow the run (NE3)](unlinked-pair-gets-no-relay.md)
 - [Batches come too late from a source behind NAT (PO2)](source-behind-nat-starves-crews.md)
-- [Attackers can force a new ring in every try without a miss (LD5)](calls-without-a-miss.md)
-- [Two breaks with notice put an honest volunteer on the bench (ST2)](breaks-bench-a-volunteer.md)
 - [One passing error can stop a peer's model for good (RV6)](one-error-stops-the-model.md)
 - [Several liars can have a relay pass on megabytes a second](many-liars-fill-an-untimed-uplink.md)
 - [Members at one step can get different ids from `migrate`](migrations-differ-by-cached-state.md)
 - [When fewer members came than expected, the optimizer changed in silence (US1)](short-steps-change-the-optimizer.md)
-- [An outage of the data spent the odds, so crews grew for good (LD4)](outage-spends-the-odds.md)
 - [Momentum moves a weight in the steps that give it no gradient](momentum-moves-idle-weights.md)
 - [A newcomer got its seat before it knew any address but its inviter's (RC3)](seated-newcomer-knows-no-address.md)
 - [Members who come and go within a minute take the quorum with them](quick-turnover-loses-the-quorum.md)

@@ -4,4 +4,6 @@
 
 **Cause.** Giving up a place in a shuffled ring costs a miss, so that nobody can force calls for free. That is the same score that benches those who let a crew down, and it is charged even if no call follows. A member that states a slower time, or none after a restart, pays it too.
 
-**Open.** The price of leaving should be kept apart from the bench, which is a new rule. The strict expected failure is `test_two_breaks_with_notice_do_not_bench_a_member` in tests/protocol/test_rule_gaps.py.
+**Fix.** From revision 2 leaving costs nothing, since [calls are rationed instead](../guests-in-the-ring.md). A member that returns works in the next try. At either revision, a restarted peer keeps the time that the ledger has for it.
+
+**Test.** `test_breaks_restarts_and_slower_times_cost_no_miss` and `test_a_restarted_peer_keeps_its_stated_time` in tests/protocol/test_turnover.py.

@@ -4,4 +4,6 @@
 
 **Cause.** An announcement costs a miss only if it gives up a place in the present ring. So attackers can enter the ring that is called for, and rest before it takes over. One of them stays with the longest time that it admits, and then a further ring gains enough to be called for.
 
-**Open.** Leaving the called ring should cost a miss too, which is a new rule. The strict expected failure is `test_attackers_pay_a_miss_for_each_call_that_they_force` in tests/protocol/test_rule_gaps.py.
+**Fix.** From revision 2 [a ring needs no call for that](../guests-in-the-ring.md). Those who were not ready at its call work in it as guests, and each try chooses the pace anew. So the two teams show no gain. Each recent call also raises the gain that the next must promise, and the best ring is kept, so forced calls leave its members' crews no larger.
+
+**Test.** In tests/protocol/test_turnover.py, `test_attackers_who_spoil_each_ring_that_is_called_for_force_no_calls` has this attack, and `test_whatever_gain_is_feigned_calls_come_only_one_for_each_rest` covers the kind.

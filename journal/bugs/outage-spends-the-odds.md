@@ -12,4 +12,4 @@ A second test found why. Members took their waits for data for the time of a bat
 
 **Test.** `test_an_outage_of_the_data_spends_no_odds` and `test_the_wait_for_a_source_that_returns_is_not_taken_for_the_time_of_a_batch`.
 
-**Open.** In the first tries of an outage, a member of a larger swarm has not asked all its links by the deadline, so it takes the wait for a slow line. One slow job after the outage then makes two in a row. In a real run with the second fix, the stated times stayed as they were at the return, but rose a step later, and three calls followed. That machine was very busy, which may have added to it. A fix must tell an outage from a slow source, whose waits have to count. `test_nor_is_the_wait_in_the_first_tries_of_an_outage` is the expected failure.
+**The rest.** In the first tries of an outage, a member of a larger swarm had not asked all its links by the deadline, so it took the wait for a slow line. Now one refusal is enough while all sources are down, unless somebody has been slow about that batch. From revision 2 [the pace also changes without a call](../guests-in-the-ring.md), and failed tries bring none, whatever their cause. The tests are `test_nor_is_the_wait_in_the_first_tries_of_an_outage`, `test_the_pace_follows_the_members_without_a_call` and `test_an_outage_of_any_kind_spends_no_odds`.

@@ -10,7 +10,7 @@
 | A leave just after a crash | 15 s | 25 s | The dead show only after a whole tick of silence. |
 | A pause names the missing | 20 s | 25 s | A pause is declared after two missed ticks. |
 | Two dead leaders in a row are replaced during a long step | 10 s | 15 s (it takes 12) | No block is due before the next tick. |
-| A newcomer trains within three steps | among 64 | among 30 | In a larger swarm it waits for the next shuffled ring. |
+| A newcomer trains within three steps | among 64 | among 30 | In a larger swarm it waits for the next shuffled ring, which comes once there are an eighth more members. A member that returns [waits for none](../guests-in-the-ring.md). |
 
 **Mended.** A calm step on slow links takes under 8 round trips again, and 20 steps behind one relay under 5 s, since members [work ahead of the blocks](../home-waits.md). After a member loses its power, full speed is back within 5 steps, since a member with a miss now leads last.
 A distant newcomer gets the model within 25 s again, and its seat within 15 s. A lone founder now rests for one that has read its ledger for 2 s, where it waited for 5 s. Pages of 128 blocks met both limits too, but made a slow download repeat pieces.

@@ -9,6 +9,8 @@
 
 Twenty members with 0.3 s of delay, of whom 16 were behind NAT, still made at most one step in the minute in which those 16 left and came back. The slices were all there. But each leader proposed new seats after 0.5 s, before the voters' word on the step could reach it, and after each block they had to send that word again. A leader that has signed the step itself now waits two round trips for the others. They make five steps.
 
+1,800 real peers lost two fifths of their speed once sleepers returned. [Guests and spare members](../guests-in-the-ring.md) mend that in a model of the rules.
+
 **Open.** A member that goes in the middle of a step still costs its crew's work, and a try that loses too many is repeated. By default a crew is no larger than its certificate, so it cannot deliver without that member. `slack` buys spare members at the price of fewer crews. Neither choice is wrong, so there is no expected failure.
 The night of 1,800 real peers has not been repeated with format 7.
 
