@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from math import inf
 
 from swarmgrad.protocol.blobs import Offered
 from swarmgrad.protocol.detector import TIMEOUT_POINTS
@@ -151,9 +152,10 @@ class Intake:
             # Only an order that is lost or far off goes back to a source, or it could go to and fro.
             is_near = old and old.due < stage.ctx.now + stage.timing.wait
             offerers = stage.offered_by[part] - (taken if is_near else self._failed.get(part, set()))
-            others = (peer for peer in offerers if not (old and peer == old.source))
+            limit = old.due + self._doubt(old.source) if old else inf
+            others = self._rivals(offerers - {old.source}, gain, limit) if old else offerers
             due, best = min(((self._due(p, part) + self._doubt(p), p) for p in others), default=(0, None))
-            if best is None or (old and due + gain >= old.due + self._doubt(old.source)):
+            if best is None or due + gain >= limit:
                 continue
             if old and not self._penalty(old.source):
                 drops.setdefault(old.source, []).append(part)
@@ -162,6 +164,13 @@ class Intake:
         for kind, lists in (Take, takes), (Drop, drops):
             for peer, listed in lists.items():
                 stage.send([peer], kind(stage.number, tuple(listed[:MAX_PARTS])))
+
+    def _rivals(self, peers: set[PeerId], gain: float, limit: float) -> list[PeerId]:
+        """Those that might beat an order. Every offer asks this anew of all who have offered its parts."""
+        soonest, sources = self._stage.ctx.now + self._stage.timing.round_trip, self._sources
+        if soonest + gain >= limit:
+            return []
+        return [p for p in peers if max(sources[p].free_at, soonest) + sources[p].part_seconds + gain < limit]
 
     def _order(self, part: Part, peer: PeerId) -> None:
         stage, ctx = self._stage, self._stage.ctx
