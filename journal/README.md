@@ -69,6 +69,7 @@ Peers prune their history, so each block names a state from which a newcomer can
 | [Deleting files](deleting-files.md) | What may be deleted, and on what evidence? | yes |
 | [Filling gaps](filling-gaps.md) | How does an archive find the steps that it lacks? | yes |
 | [Copies and reboots](copies-and-reboots.md) | How is a restored quorum told from one that has rebooted? | in part |
+| [Power cuts](power-cuts.md) | Why did a large swarm need minutes for its first step after a general reboot? | yes |
 | [Recovery](recovery.md) | When may a peer that lost its disk vote again? | in part |
 | [The old faults, against the new peer](faults-on-the-ring.md) | Which of the old fault tests did format 7 fail, and what does it do worse? | yes |
 | [The signed state](signed-state.md) | What must a block name, so that a ledger can be pruned and later verified? | in part |

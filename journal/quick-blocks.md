@@ -96,6 +96,6 @@ A block's proposal and prevotes took about 1.2 s there, against 0.35 s among 110
 
 - In one step among 1,800, the busiest peer used 14.3 s of processor time and the median 6.0 s. That is within three times only because the median is far too high. It uploaded 73 MB, against 14 MB.
 - Votes wait in one queue with the exchange's messages. On full machines a block therefore takes as long as the exchange's backlog.
-- Among 1,800, a leader that went silent before it had a miss still cost its block 8 to 12 s, twice in 66 blocks.
+- Among 1,800, a leader that went silent before it had a miss still cost its block 8 to 12 s, twice in 66 blocks. [Hostile leaders and relays](hostile-leaders.md) has since shortened that wait.
 - Of 655 usual fault schedules, two still do not heal, both after the run has ended. In seed 173 a member with an empty disk never gets its checkpoint. In seed 571 a finished member's model is corrupted in memory, and it does not notice. That happens 87 s after the last step, and `export` reads the folder and not that memory. In seed 173 all members but one had changed their addresses after the last block. A peer called its invitation's contacts only in a stall, and an ended run has none. A peer that lacks the last model now calls them too, and that seed heals.
 - Three leaders of ticks in that run proposed no announcement, although some were probably due. We did not find why.

@@ -1,6 +1,6 @@
 # Coming back: restarts, lost disks and old disks
 
-**Changed in part.** A lost disk no longer resumes on the answers of others: it [waits for a block](#a-lost-disk-waits-for-a-block) or for its owner. The poll and the fence of the first sections remain for other restarts, and [marks](bugs/folder-vouches-for-itself.md) tell the two apart.
+**Changed in part.** A lost disk no longer resumes on the answers of others: it [waits for a block](#a-lost-disk-waits-for-a-block) or for its owner. The poll and the fence of the first sections remain for other restarts, and [marks](bugs/folder-vouches-for-itself.md) tell the two apart. [Power cuts](power-cuts.md) later made the fence cheaper.
 
 ## The problem
 
