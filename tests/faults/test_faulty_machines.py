@@ -5,6 +5,7 @@ from itertools import count
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.watched import WatchedSwarm
@@ -12,6 +13,8 @@ from swarmgrad.node.compute import updates
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.rules import standing
 from swarmgrad.protocol.training.jobs import ComputeSlice, ComputeUpdate
+from swarmgrad.protocol.training.shares import ShareCollector
+from swarmgrad.protocol.types.entries import Result
 from swarmgrad.protocol.types.training_messages import SliceShare, UpdateShare
 
 
@@ -98,7 +101,20 @@ def test_at_its_last_chance_a_machine_signs_no_root_even_in_a_crew():
     swarm.expect(lambda: any(0 in crew for crew in swarm.view.crews))
     assert_no_harm(swarm, 10)
     updates, slices = ([share for sender, _, share in sent if sender is host] for sent in shares)
+    assert not swarm.noted("mishandled")
     assert not slices and all(share.result.kind != "root" for share in updates)
+
+
+@pytest.mark.parametrize("in_a_crew", [False, True])
+def test_no_part_of_a_peer_can_sign_a_root_that_could_ban_it(in_a_crew):
+    swarm, host = convicted_twice()
+    swarm.advance(2, [host])
+    ctx = host.peer.ctx
+    attempt = structs.replace(ctx.view.state.training.current, crews=((0, 1) if in_a_crew else (1, 2),))
+    shares, root = ShareCollector(ctx, ctx.view.domain, attempt, bytes(32)), Result("root", bytes(32))
+    ctx.membership.mended = 0 if in_a_crew else standing.last_chance(ctx.view.state, 0)
+    with pytest.raises(AssertionError, match="could ban me"):
+        shares.sign(root)
 
 
 def test_a_mended_machine_trains_again_at_its_owners_word_until_its_convictions_have_lapsed(monkeypatch):

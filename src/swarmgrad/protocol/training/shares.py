@@ -4,6 +4,7 @@ from collections import Counter
 
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.net.quota import Quota
+from swarmgrad.protocol.rules import standing
 from swarmgrad.protocol.rules.state import Try
 from swarmgrad.protocol.tally import Tally as Signatures
 from swarmgrad.protocol.types import bitmap
@@ -31,7 +32,15 @@ class ShareCollector:
         self._certified: set[Result] = set()
 
     def sign(self, result: Result) -> bytes:
-        return self._ctx.options.identity.bls_sign(self._message(result))
+        """Every share passes here, so that no other part's mistake can get this member banned."""
+        ctx, attempt = self._ctx, self._attempt
+        is_last_chance = 0 < standing.last_chance(ctx.view.state, ctx.me) <= attempt.number
+        is_barred = ctx.me not in attempt.members or (
+            is_last_chance and ctx.membership.waits_for_owner(ctx.view)
+        )
+        if is_barred and result.kind == "root":
+            raise AssertionError("a root that could ban me was about to be signed")
+        return ctx.options.identity.bls_sign(self._message(result))
 
     def add(self, signer: PeerId, result: Result, signature: bytes) -> Tally | None:
         """Returns the certificate, if this share completes one."""
