@@ -70,8 +70,9 @@ def test_members_that_the_quorum_has_not_waited_for_soon_have_the_step_too(seed)
     for step in range(1, 5):
         assert swarm.run_until(lambda step=step: max(map(swarm.step_of, swarm.hosts)) >= step, 1000)
         crews = swarm.view.state.training.previous.crews
-        swarm.wait(swarm.now / step / 3)
+        swarm.wait(third := swarm.now / step / 3)
         assert all(swarm.step_of(swarm.hosts[member]) >= step for crew in crews for member in crew)
+        assert swarm.run_until(lambda step=step: min(map(swarm.step_of, swarm.hosts)) >= step, third / 2)
 
 
 @pytest.mark.parametrize("mbit", [0.2, 1, 10])
