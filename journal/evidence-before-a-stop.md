@@ -26,7 +26,7 @@ A member that is leaving for good gives no receipts, and its word on steps does 
 
 ## Evidence for an archive's steps
 
-Only another archive's receipt counts, since every other member will prune the step. A receipt for each step would take minutes for a long run, and a member's bare word that it has no gaps would miss rot. So a request names a step, and the archive reads that step and the next few megabytes of them, and answers with a byte for each. Nothing lists the archives, so a leaver whose links do not suffice dials the members with an open port in turn.
+Only other archives' receipts count, since every other member will prune the step. It takes [as many as for a shard](bugs/liar-frees-the-last-archive.md). A receipt for each step would take minutes for a long run, and a member's bare word that it has no gaps would miss rot. So a request names a step, and the archive reads that step and the next few megabytes of them, and answers with a byte for each. Nothing lists the archives, so a leaver whose links do not suffice dials the members with an open port in turn.
 
 ## Unequal disks
 

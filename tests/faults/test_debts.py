@@ -9,16 +9,17 @@ import pytest
 from msgspec import structs
 
 from swarmgrad.cli.endings import explain
+from swarmgrad.crypto.hashing import Blob
 from swarmgrad.lab.simulator import Profile, Simulation
 from swarmgrad.lab.watched import WatchedSwarm
 from swarmgrad.node.storage.shelf import is_right
 from swarmgrad.protocol import effects as fx
 from swarmgrad.protocol.core_jobs import Queue, Shelve
 from swarmgrad.protocol.data import audit
-from swarmgrad.protocol.data.receipts import Receipts
+from swarmgrad.protocol.data.receipts import Receipts, from_step, receipt
 from swarmgrad.protocol.leaving import LEAVE_SECONDS
 from swarmgrad.protocol.types.amendments import Change, Data, Motion
-from swarmgrad.protocol.types.net_messages import Want
+from swarmgrad.protocol.types.net_messages import Give, Want
 from swarmgrad.protocol.types.records import encode
 from swarmgrad.tasks.registry import prepare_task
 
@@ -287,7 +288,9 @@ def with_archives(count, peers=4, hidden=()):
 def test_the_only_archive_names_its_steps_although_others_have_yet_to_prune_them():
     swarm = with_archives(1)
     said = complaint(swarm, swarm.hosts[0], fx.Leave(for_good=True), LEAVE_SECONDS)
-    assert "no other archive has shown a sound copy of steps 1 to " in said and "Keep its folder" in said
+    assert (
+        "too few other archives have shown a sound copy of steps 1 to " in said and "Keep its folder" in said
+    )
 
 
 @pytest.mark.parametrize("damaged", [False, True])
@@ -297,7 +300,26 @@ def test_an_archive_leaves_once_another_has_read_all_its_steps(monkeypatch, dama
     read, spoilt = heir.store.read, heir.store.pack_digests("aggregate", 7)[:damaged]
     monkeypatch.setattr(heir.store, "read", lambda digest: None if digest in spoilt else read(digest))
     said = leave(swarm, leaver)
-    assert "no other archive has shown a sound copy of step 7. Keep" in said if damaged else said == ""
+    assert "too few other archives have shown a sound copy of step 7. Keep" in said if damaged else said == ""
+
+
+@pytest.mark.parametrize(("archives", "heir", "is_enough"), [(1, 1, False), (3, 1, True), (2, 0, True)])
+def test_no_lone_member_that_could_be_a_liar_frees_an_archive(archives, heir, is_enough):
+    """Of eight, one may be hostile. So it takes two archives, or the organizer's."""
+    swarm = with_archives(archives, peers=8)
+    leaver, liar = swarm.hosts[1 - heir], swarm.hosts[7].peer
+    take = liar.leaving.debts.takes
+
+    def vouch(sender, message, blob):
+        if not (isinstance(message, Want) and message.digest.startswith(from_step(0)[:-8])):
+            return take(sender, message, blob)
+        liar.ctx.send([sender], Give(), Blob.of(bytes(receipt(message.digest).data) + b"\1" * 256))
+        return True
+
+    if not is_enough:
+        liar.leaving.debts.takes = vouch
+    said = leave(swarm, leaver)
+    assert said == "" if is_enough else "too few other archives have shown a sound copy of steps" in said
 
 
 def test_an_archive_behind_nat_leaves_on_the_receipts_of_another():
@@ -327,7 +349,7 @@ def test_a_step_that_an_archive_cannot_read_just_now_is_still_owed(monkeypatch):
     for host in swarm.hosts[:2]:
         host.store.delete_packs("aggregate", 2)
     monkeypatch.setattr(swarm.hosts[0].store, "unread_packs", lambda _: {1})
-    assert "no other archive has shown a sound copy of step 1. Keep" in leave(swarm, swarm.hosts[0])
+    assert "too few other archives have shown a sound copy of step 1. Keep" in leave(swarm, swarm.hosts[0])
 
 
 def test_two_archives_do_not_leave_on_each_others_word():
@@ -335,7 +357,7 @@ def test_two_archives_do_not_leave_on_each_others_word():
     for host in swarm.hosts[:2]:
         swarm.feed(host, fx.Leave(for_good=True))
     assert swarm.run_until(lambda: all(host.stop for host in swarm.hosts[:2]), 120)
-    assert all("no other archive has shown" in explain(host.stop) for host in swarm.hosts[:2])
+    assert all("too few other archives have shown" in explain(host.stop) for host in swarm.hosts[:2])
 
 
 def test_an_archive_stays_while_a_new_one_copies_its_steps():

@@ -102,14 +102,12 @@ def _last_copies(stop: Stop) -> str:
     if owed.shards:
         debts.append(f"no other member has shown a sound copy of {owed.shards:,} of its shards")
     if owed.history:
-        debts.append(f"no other archive has shown a sound copy of {name_steps(owed.history)}")
+        debts.append(f"too few other archives have shown a sound copy of {name_steps(owed.history)}")
     reason = ", and ".join(debts) + (f" (it serves no longer, as {stop.reason})" if stop.reason else "")
     if not stop.for_good:
         return f"this peer has stopped, but {reason}. Keep its folder. The same command resumes"
     if owed.history and owed.step is None:
-        return _not_left(
-            reason, f"{_AGAIN} once another member runs with --archive, unless nobody wants those"
-        )
+        return _not_left(reason, f"{_AGAIN} once more members run with --archive, unless nobody wants those")
     takers = "members with an open port have room" if owed.shards else "other members are running"
     return _not_left(reason, f"{_AGAIN} once {takers}, unless nobody wants the run or its model")
 

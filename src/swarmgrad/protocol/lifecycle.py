@@ -111,7 +111,7 @@ class Owed:
     shards: int = 0
     """How many of mine nobody else is shown to hold."""
     history: tuple[int, ...] = ()
-    """The steps of my archive that no other archive is shown to hold, if my folder may be deleted."""
+    """The steps of my archive that too few other archives are shown to hold, if my folder may be deleted."""
     lacking_blocks: int = 0
     lacking_steps: tuple[int, ...] = ()
     lacking_shards: int = 0

@@ -141,7 +141,7 @@ class Departures:
     def _must_stay(self, owner: Owner, said: str) -> bool:
         """Whether the folder is the last archive, and its owner is told so."""
         is_last = owner.is_archive and not any(each.is_archive for each in self._members)
-        return is_last and "no other archive has shown" in said and "Keep its folder" in said
+        return is_last and "too few other archives have shown" in said and "Keep its folder" in said
 
     def _delete(self, owner: Owner, others: list[Owner], applied: int) -> None:
         lost = self._sound([owner]) - self._sound(others)

@@ -1,6 +1,7 @@
 """Finding out, before I go, which of my shards other members hold, and finding a keeper for the rest."""
 
 from collections import Counter, deque
+from collections.abc import Set
 from dataclasses import dataclass, field
 from heapq import nsmallest
 from itertools import groupby
@@ -13,6 +14,7 @@ from swarmgrad.protocol.data import holders
 from swarmgrad.protocol.data.loader import STOCK_PULLS, Loader
 from swarmgrad.protocol.data.receipts import OPEN_REQUESTS, plea, receipt
 from swarmgrad.protocol.net.search import behind_nat
+from swarmgrad.protocol.rules.view import View
 from swarmgrad.protocol.types.net_messages import Want
 from swarmgrad.protocol.types.run import PeerId
 
@@ -27,6 +29,12 @@ Each of them makes way for the next once it has shown nothing new for twice as l
 """
 SOUGHT_SHARDS = 8
 """I dial the keepers of so many unheld shards at a time."""
+
+
+def outweigh_liars(view: View, witnesses: Set[PeerId]) -> bool:
+    """Whether a folder may be deleted on these members' word. A source's is enough by itself."""
+    is_many = len(witnesses) >= min(view.hostile + 1, MOST_WITNESSES)
+    return is_many or not witnesses.isdisjoint(view.rules.sources)
 
 
 @dataclass
@@ -81,14 +89,14 @@ class Audit:
     def _is_held(self, name: bytes) -> bool:
         """If my folder may be deleted, I go by no word that could be only that of liars.
 
-        A source's is enough, since the data is its own. So is that of all the shard's keepers, whom no liar
-        can choose, and on whom the run relies at any other time too.
+        That of all the shard's keepers is enough, since no liar can choose them, and the run relies on them
+        at any other time too.
         """
-        view, peers = self._ctx.view, self._holders[name]
-        if len(peers) >= (min(view.hostile + 1, MOST_WITNESSES) if self._ctx.membership.for_good else 1):
+        peers = self._holders[name]
+        if outweigh_liars(self._ctx.view, peers) if self._ctx.membership.for_good else peers:
             return True
         keepers = self._loader.keepers_of(name) if len(peers) >= holders.KEEPERS else []
-        return len(peers.intersection(keepers)) == holders.KEEPERS or not peers.isdisjoint(view.rules.sources)
+        return len(peers.intersection(keepers)) == holders.KEEPERS
 
     def _choose_distant(self) -> None:
         """Only a leave for good goes through them all. A stop loses nothing by missing a copy."""

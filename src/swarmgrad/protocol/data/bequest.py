@@ -1,4 +1,4 @@
-"""Finding out, before an archive leaves for good, which of its steps another archive holds."""
+"""Finding out, before an archive leaves for good, which of its steps other archives hold."""
 
 from bisect import bisect_left
 from dataclasses import dataclass
@@ -7,7 +7,7 @@ from math import inf
 from swarmgrad.crypto.hashing import Blob
 from swarmgrad.protocol.core import Core
 from swarmgrad.protocol.core_jobs import ListSteps
-from swarmgrad.protocol.data.audit import LOST_SECONDS
+from swarmgrad.protocol.data.audit import LOST_SECONDS, outweigh_liars
 from swarmgrad.protocol.data.receipts import from_step, receipt
 from swarmgrad.protocol.net.search import DIAL_SECONDS, Search
 from swarmgrad.protocol.types.net_messages import Want
@@ -29,17 +29,20 @@ class Bequest:
         self._ctx, self._search = ctx, search
         self._has_begun = False
         self._mine: list[int] | None = None
-        self._holders: dict[int, PeerId] = {}
+        self._holders: dict[int, frozenset[PeerId]] = {}
         self._members: dict[PeerId, _Member] = {}
         self._gained_at = self._dialled_at = -inf
 
     def unheld(self, last: int) -> tuple[int, ...]:
-        """My steps up to this one, of which no other archive has shown me a sound copy."""
+        """My steps up to this one, of which too few other archives have shown me a sound copy."""
         ctx = self._ctx
         if not ctx.options.archive:
             return ()
         mine = range(ctx.view.run.start + 1, last + 1) if self._mine is None else self._mine
-        return tuple(step for step in mine if step not in self._holders)
+        return tuple(step for step in mine if not self._is_held(step))
+
+    def _is_held(self, step: int) -> bool:
+        return step in self._holders and outweigh_liars(self._ctx.view, self._holders[step])
 
     def review(self, last: int, patience: float) -> bool:
         """Call this on each heartbeat. Returns whether more of the steps up to `last` may yet be shown."""
@@ -57,9 +60,9 @@ class Bequest:
         if self._mine is None:
             return ctx.now < self._gained_at + patience
         gone = {*roll.former, *roll.banned}
-        if not gone.isdisjoint(self._holders.values()):
-            self._holders = {step: peer for step, peer in self._holders.items() if peer not in gone}
-        if len(self._holders) == len(self._mine):
+        if not all(map(gone.isdisjoint, self._holders.values())):
+            self._holders = {step: peers - gone for step, peers in self._holders.items()}
+        if all(map(self._is_held, self._mine)):
             return False
         asked = sorted(peer for peer in (ctx.links | self._search.distant) - gone if peer >= 0)
         for peer in asked:
@@ -75,7 +78,8 @@ class Bequest:
         """For the next unheld steps. After the last of them, the next heartbeat begins again."""
         mine, member = self._mine or [], self._members[peer]
         later = (mine[place] for place in range(bisect_left(mine, first), len(mine)))
-        member.first = next((step for step in later if step not in self._holders), None)
+        wanted = (step for step in later if not (self._is_held(step) or peer in self._holders.get(step, ())))
+        member.first = next(wanted, None)
         member.due = self._ctx.now
         if member.first is not None:
             member.due += LOST_SECONDS
@@ -90,11 +94,11 @@ class Bequest:
             # An archive that has too many of my requests says the same.
             member.is_archive, member.due = bool(member.is_archive), self._ctx.now + DIAL_SECONDS / 2
         elif blob and blob.data[: len(heading)] == heading:
-            flags, known = bytes(blob.data[len(heading) :]), len(self._holders)
+            flags, is_news = bytes(blob.data[len(heading) :]), False
             places = (bisect_left(self._mine, step) for step in (member.first, member.first + len(flags)))
             for step in self._mine[slice(*places)]:
-                if flags[step - member.first]:
-                    self._holders.setdefault(step, peer)
-            if len(self._holders) > known or not member.is_archive:
+                if flags[step - member.first] and peer not in (known := self._holders.get(step, frozenset())):
+                    self._holders[step], is_news = known | {peer}, True
+            if is_news or not member.is_archive:
                 member.is_archive, self._gained_at = True, self._ctx.now
             self._ask(peer, member.first + max(1, len(flags)))
