@@ -80,6 +80,7 @@ A veto now costs only time, so the bench is for speed alone. The second miss ben
 - **That word, or a copied root, then excused everything.** An independent test took 14 peers with batches of 2 s to 45% of their rate for good. The overtime now counts leaders as a closing does, and gives the misses then. 20 steps fell from 364 s to 212 s, as under `idle`.
 - **We simply delayed the deadline.** But voters replace a silent leader only once they expect a block, so that took longer too. The first deadline now stays, and the ledger shows the overtime.
 - **A certificate seemed as good as a tally.** An attacker completed its crew's certificate, and showed it to all but the leader, so nobody helped. Whoever holds one now sends it. That in turn disarmed our own attacks, which leaked their share in a certificate. The figures above are with mended attacks.
+- **We asked for more than half of a crew before the exchange began.** With seed 1, four attackers in a crew of eight then made a step of 14.0 s. Half of a crew of eight or more now does, which gave 9.9 s.
 - **Helpers seemed free.** A batch cannot be interrupted, so a needless repeat delays the next job, and that brought further pleas and honest misses. So nobody pleads before one job's time, a lone plea waits, and a crew with a share in the ledger is not taken over at first.
 - **Short steps had hidden that late members starve.** Their downloads of the last step went behind the exchange, and a step without their jobs let them catch up. Those downloads now go ahead.
 - **Helpers could sign any result.** A second reader showed that liars could then certify one honest machine's passing trouble. They now count only for a root.

@@ -106,12 +106,12 @@ def test_a_member_that_is_heard_before_the_step_gets_no_miss(word):
     assert not bench.state.workers.scores
 
 
-@pytest.mark.parametrize("word", ["its share", "that it is late"])
+@pytest.mark.parametrize("word", [None, tallies.LATE, Result("missing", b""), Result("failed", b"\1")])
 def test_a_member_that_is_long_overdue_gets_a_miss_whatever_it_signs(word):
     bench = Bench(20).begin()
     work, certificates = helped(bench, late := bench.current.crews[0][0])
     mates = bench.tally(work.name, set(work.crew) - {late})
-    excuses = [] if word == "its share" else [bench.tally(work.name, [late], tallies.LATE)]
+    excuses = [bench.tally(work.name, [late], word)] if word else []
     bench.commit(*certificates[:-1], *excuses, bench.time_up("jobs"))
     bench.commit(mates)
     for _ in range(2):

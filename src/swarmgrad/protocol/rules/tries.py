@@ -103,7 +103,9 @@ def _blame_the_overdue(state: State, attempt: Try) -> None:
     """Otherwise a member could have each of its long jobs repeated, and sign at the end for nothing."""
     for at, work in enumerate(attempt.works):
         if not tallies.is_delivered(attempt, work):
-            results = (claim.signers for claim in work.claims if claim.result != tallies.LATE)
+            # As in `_excused`, nobody is excused for having no root while a mate has one.
+            roots = [claim.signers for claim in work.claims if claim.result.kind == "root"]
+            results = roots or [claim.signers for claim in work.claims if claim.result != tallies.LATE]
             _blame(state, attempt, at, frozenset[PeerId]().union(*results))
 
 

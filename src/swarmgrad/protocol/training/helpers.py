@@ -6,6 +6,8 @@ from swarmgrad.protocol.rules.ring import Crew
 from swarmgrad.protocol.rules.state import Try
 from swarmgrad.protocol.types.run import PeerId
 
+FEWEST_IN_A_HALF = 4
+
 
 def nearest(attempt: Try, crew: Crew, signers: Collection[PeerId], passed: Container[PeerId]) -> list[PeerId]:
     """The members of other crews with whom these signers would be enough, but none of the `passed`."""
@@ -23,7 +25,9 @@ def nearest(attempt: Try, crew: Crew, signers: Collection[PeerId], passed: Conta
 
 
 def is_majority(crew: Crew, signers: Collection[PeerId]) -> bool:
-    return 2 * len(set(signers).intersection(crew)) > len(crew)
+    """Half of a large crew will do, since liars who are so many are rare, and convict themselves."""
+    count = len(set(signers).intersection(crew))
+    return 2 * count > len(crew) or (2 * count == len(crew) and count >= FEWEST_IN_A_HALF)
 
 
 def distance(attempt: Try, crew: int, other: int) -> int:
