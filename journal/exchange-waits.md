@@ -36,7 +36,7 @@ six times the inputs that the step needed.
 time for a letter had become the attackers' own, and favoured quick relays, which gave 15%. In fact the honest relay dropped letters over its quota
 of 96, which offers exceed, so senders took it for the worst relay. With a quota of 256 they kept 61%. The quota now grows with the number of crews.
 
-## Open
+## After the commit
 
-On such lines, a member that lacks slices when the step is committed fetches them anew, since the queued copies are dropped. It may then miss its next
-job. At 0.25 Mbit/s the last members applied the first step 131 s after the others.
+On such lines, a member that lacked slices when the step was committed fetched them anew, and could miss its next
+job. At 0.25 Mbit/s the last members applied the first step 131 s after the others. [That is mended](bugs/missed-slices-wait-behind-the-next-step.md).

@@ -41,3 +41,47 @@ The next tables are of the first run of 1f7bb526. Each cell has the times for ha
 | Share of the last tenth to have all slices that cannot punch, where 12% of all cannot | | | 74% |
 
 **The calm first steps are bound by the cores.** An update takes 3.4 s there, and the work done ahead is lost. **The first attacked steps wait,** 6 s for the plan and then 5 s for slices, whose bytes need 1.5 s. **The later steps are a chain** of computing, inputs and slices, of about 1.8 s each, in which the cores and the uplinks take turns at being idle.
+
+### Three questions that those runs answered
+
+**Why were calm steps slow?** In three further runs of 1f7bb526, step 2 had jobs of 7 to 9 batches and took 6.2 to 6.6 s. But step 3 always had jobs of 17, as a hashed ring has, and took 9.8 to 10.7 s. With the new rules for rings, it had 7 or 8. And a member guessed its next job only if the crews stayed, which they hardly ever did in the first eight steps.
+
+**Why had the p99 risen by 2 to 4 s?** We found no sign that it had. The longest step of one commit ranged from 13.8 to 18.6 s in six runs, and that of 112902cc from 12.7 to 16.8 s in three. The two earlier timings, of 13.1 to 13.9 and of 15.1 to 18.2 s, both fit that spread. In the runs whose blocks we read, a round that was lost to a silent leader added about 3 s, a failed try made the step of 18.6 s, and the plan came after 8.6 to 10.5 s. We did not bisect.
+
+**Had the processor time grown by 8%?** Not here. A peer's step took 0.69 to 0.74 s under 112902cc and 0.68 to 0.72 s under 1f7bb526.
+
+## What each change gains
+
+The simulator has no shared cores, so we added them for these runs: a batch takes 50 ms of one of 24 cores, which all computing members share. That gave calm steps of 6 s, attacked ones of 9 to 12 s and later ones of 5 s, much as real peers had. Each figure is simulated unless it says otherwise. Other changes landed between the rows, so compare only within a row.
+
+| Change | Scene | Before | After |
+|---|---|---|---|
+| A gradient is tested for finite values while it is added to the mean | a real mean of 13 batches on one core, ms | 221 to 254 | 208 to 245 |
+| Parts are passed on before their certificates | later steps of two seeds, and calm `home-nat`, s | 4.9, 5.3, 5.2 | 4.9, 5.2, 5.2 |
+| [A member that lacks slices at the commit goes on with the exchange's sources](bugs/missed-slices-wait-behind-the-next-step.md) | 20 members at 0.25 Mbit/s, batches a second | 0.11, 0.13 | 0.23, 0.26 |
+| | 20 members at 0.2 to 1 Mbit/s | 0.28, 0.28 | 0.78, 0.53 |
+| | 40 members, log-normal around 10 Mbit/s | 3.6, 5.8 | 4.6, 6.2 |
+| A crew pleads with a few neighbours for a late slice, two makers are asked for a lacking part, and whole crews join one wait later | `boast`, whose attackers sign no slice, s a step | 8.3 | 7.7 |
+| | `thin-attacked`, steps 4 to 7 | 7.4 | 7.0 |
+| | `last-moment`, steps 4 to 6 | 8.0 | 8.5 |
+| | `lurk`, steps 4 and 6 | 9.3, 8.5 | 9.0, 9.0 |
+| Members foresee their jobs by the ledger's own rules | `lurk`, steps 4 to 7, s | 9.0, 6.4, 9.0, 6.3 | 7.8, 4.7, 7.1, 5.7 |
+
+The rows of the pleas have one seed and few steps, so only `boast` shows a gain, and we did not time the grace of a third of a wait that we kept. Passing parts on early gains nothing in a calm step. We kept it since a late certificate no longer holds up any bytes, which a test shows. Other changes landed within the rows of slow lines, but the first try of that change alone gave 0.26, 0.26, 0.78 and 0.56.
+
+**Our guess was that a few neighbours would cost a quarter of what whole crews do.** They cost two thirds. Signers from several crews must allow for faulty machines too, and each gap raises the need, so a plea goes to about seven members. Under `boast` a step sent 2,100 inputs where it had sent 2,500, and where 990 would do.
+
+**What the best liar does now.** It can have one wrong part passed on by each honest neighbour, who never again passes on an uncertified part of that liar. Liars who are over a third of a crew can make both neighbouring crews add up their column, as they could before by silence. A liar can clear its record with a junk share, which wins it only the usual grace.
+
+## What failed
+
+| Idea | Seconds for a step | Against | Why |
+|---|---|---|---|
+| An idle sender offers its parts again, and orders move for a smaller gain | 5.0 | 5.1 | It takes 28% more messages. [The patch](idle-offers.patch) |
+| The same, with less under way | 4.9 | 5.1 | As good without the offers |
+| Plead after an eighth of a wait, under `boast` | 7.4 | 7.7 | Calm steps took 6.4 s in place of 6.0, since honest mates often lag by that much |
+| Plead at once, with one more helper | 8.1 | 7.7 | Calm steps took 7.8 s |
+| Two more helpers for each plea | 7.7 | 7.7 | They spare a second plea, but their inputs take as long |
+| After the commit, ask all neighbours and not only those who offered | 32 and 33 for the last member | 17 and 29 | The laggards were voters outside the crews, whose few neighbours lagged too |
+
+We left the priority of the training thread as it is. A lower one should shorten the votes where 100 peers share 32 cores. But on a volunteer's machine it would let any other program starve the job, and earn its member misses.
