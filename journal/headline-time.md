@@ -85,3 +85,49 @@ The rows of the pleas have one seed and few steps, so only `boast` shows a gain,
 | After the commit, ask all neighbours and not only those who offered | 32 and 33 for the last member | 17 and 29 | The laggards were voters outside the crews, whose few neighbours lagged too |
 
 We left the priority of the training thread as it is. A lower one should shorten the votes where 100 peers share 32 cores. But on a volunteer's machine it would let any other program starve the job, and earn its member misses.
+
+**Less under way, and moving orders sooner,** gained 3% in the simulator and nothing on real peers. In turns over 11 steps it made 15.5, 16.9 and 16.1 batches a second, against 14.8, 17.3 and 16.9. [The patch](shorter-queues.patch) is all that we kept.
+
+## After the work
+
+These are three runs of 9cec2124 on real peers, for 11 steps. They include the new rules for rings, late jobs and leaders. The host took much of the first run's processor time. They were not in turns with the runs above.
+
+| Batches a second | Steps 2 to 11, s |
+|---|---|
+| 14.8 | 7.4, 7.2, 10.6, 7.0, 6.5, 6.0, 6.2, 5.9, 6.0, 4.5 |
+| 17.3 | 5.4, 5.5, 7.3, 5.6, 6.7, 5.3, 5.5, 5.4, 6.4, 4.6 |
+| 16.9 | 5.4, 5.6, 8.4, 5.4, 7.7, 5.5, 5.6, 5.7, 5.7, 4.2 |
+
+The tables are of the third run, with the times for half, for 90% and for the last.
+
+| Seconds until a member... | Steps 2 and 3, calm | Step 4, as the attack begins | Steps 8 to 10 |
+|---|---|---|---|
+| Has applied the last step | 0.1, 0.2, 0.2 | 0.1, 0.2, 0.2 | 0.1, 0.2, 4.3 |
+| Has its update | 0.1, 0.2, 0.2 | 0.1, 0.1, 0.2 | 0.1, 0.2, 0.3 |
+| Knows the plan | 0.8, 1.6, 1.6 | 0.8, 4.2, 4.2 | 0.5, 1.2, 1.3 |
+| Has its column's inputs | 1.8, 2.5, 2.9 | 2.1, 2.8, 3.3 | 1.6, 2.0, 2.3 |
+| Has all slices | 3.8, 4.2, 4.5 | 5.8, 6.5, 8.0 | 3.5, 3.9, 5.2 |
+| Has stored them | 4.5, 4.6, 4.7 | 6.3, 7.1, 8.2 | 3.6, 4.1, 5.3 |
+| Hears the commit | 5.6, 5.7, 5.7 | 8.5, 8.5, 8.5 | 5.8, 5.9, 6.0 |
+
+| Share of a member's time, until 90% have the commit | Steps 2 and 3 | 4 | 8 to 10 |
+|---|--:|--:|--:|
+| Hears of the try, and applies the last step | 2% | 1% | 4% |
+| Waits for other crews and the plan | 14% | 13% | 9% |
+| Waits for inputs | 16% | 15% | 14% |
+| Waits for slices | 34% | 41% | 34% |
+| Writes to its disk | 7% | 3% | 2% |
+| Waits for the commit, and computes ahead meanwhile | 25% | 27% | 38% |
+| Its uplink is busy | 47% | 49% | 47% |
+| Its processor time for a step, s | 1.13 | 1.89 | 1.33 |
+| Share of the last tenth to have all slices that cannot punch | 17% | 33% | 85% |
+
+## What stands in the way of 19
+
+That needs a mean step of 5.3 s, and the later steps alone take 5.3 to 5.7.
+
+- **The next updates fill the shared cores during the votes.** A run's last step has no next update, and takes 4.2 to 4.6 s. Its commit follows the slices by 0.7 s, and the others' by 1.8 s. But the updates need about that long themselves, so quicker votes would gain only about 0.4 s. So would inputs that left before the commit, which nobody has built.
+- **Inputs and slices take 3.5 s, where their bytes need 2.3.** In the simulator the crews' uplinks are 90% busy at the height of each phase. The rest is the start and the tail of each, which three ways of moving orders did not shorten by more than 0.2 s.
+- **A step with silent members sends 32 MB for each member, and not 21,** since their helpers need inputs too.
+
+Among 300 calm simulated members, slices reached 90% of them 1.3 s after the plan. But the inputs had been there for 0.7 s when the plan's block came, since a large swarm passes no certificates around. Among 1,000 real peers under `last-moment`, an earlier commit took 2.9 s from the plan to all slices. We did not trace that, nor the 3.6 to 6.6 s among 1,800.

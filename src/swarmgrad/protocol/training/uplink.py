@@ -13,6 +13,8 @@ from swarmgrad.protocol.types.training_messages import Part
 
 BACKLOG_SECONDS = 0.1
 RATE_SAMPLES = 32
+LEAST_GUESS = 1 / 4
+"""Of the first guess. Receivers that confirm nothing can lower it no further."""
 
 
 @dataclass
@@ -80,5 +82,8 @@ class Uplink:
             self.free_at = min(self.free_at, now + self._under_way / self.rate)
 
     def clear(self) -> None:
+        """As a try opens. If no blob has ever been confirmed within its try, my guess was too quick."""
+        if self._flights and not self._rates:
+            self.rate = max(self.rate / 2, LEAST_GUESS / SLOW_SECONDS_PER_BYTE)
         self._flights.clear()
         self._delivered = self._under_way = 0
