@@ -58,7 +58,35 @@ These are batches a second from 1,100 to 2,400 s, while as many come as go, with
 
 The rule allows six. A lasting ring from a later call gains nothing, since it pays the later allowance and a dearer seed. The first ring has paid neither. Keeping it also bounds what calls can cost: once a fresh ring is no better than that one, calls cease.
 
-SIMULATED
+With crews that do not rely on members with a miss, the final rules make **105, 104 and 98** at 2% a minute, and 94 at 10%.
+
+Long runs of the model show the same end of the calls. Both have 2% turnover, and their figures are from 1,100 s on.
+
+| Members, batch and length | Release 0.5.0: batches a second, calls, last need | Now, with helpers too |
+|---|---|---|
+| 100, 0.2 s, 12 hours | 3.6, 601, 13 | 8.3, 17, 8 |
+| 300, 1 s, 6 hours | 2.0, 181, 18 | 4.8, 24, 15 |
+
+## What spare members gain in the simulator
+
+These runs have the peer's own code on simulated links, with helpers in both columns. Each figure is one run.
+
+| Case | Without spares | With them |
+|---|--:|--:|
+| `thin-attacked`, seed 0: mean step from the fifth on, where a calm one takes 4.2 s | 6.7 s | **5.5 s** |
+| The same, seed 1, where a calm one takes 4.5 s | 6.0 s | **5.5 s** |
+| `home-attacked`, batches a second | 20.3 | 19.6 |
+| The same, once crews no longer relied on members with a miss | 21.8 | 21.6 |
+| `uneven`, seed 0 | 14.3 | 13.0 |
+| `uneven`, seed 1, once crews no longer relied on members with a miss | 13.7 | 13.9 |
+
+So they pay where ever new members fail, and cost a little where the bench would have dealt with the same few. Among unlike machines they show no gain. We also tried to add no strain for a failure that benches its culprits. That gave 20.1 in `home-attacked`, but crews that do not rely on such members made it needless.
+
+## The simulator at 1,800 members
+
+A first profile had a fifth of the start in a median of all links' heights, which each peer took after every status. In an attacked step, two fifths went to weighing all earlier offers of a part again for each new one. Both cost real peers too, and both are gone: the second takes 6.5 times fewer estimates, with the same orders. The simulator also let one attacker send 400,000 messages a second, and now drops broadcasts beyond 10,000 copies a second.
+
+The rest is flat, at about 150 microseconds for a message on a busy machine. Huge pages gained 4%. **So `collective` still does not finish its 100 steps in a useful time.** With attacks from step 2 on, and before the cure for offers, it took 5 minutes to start, 8 for the first step and 24 for the first attacked one, in 7 GB. That step counted all 1,800 batches in 12.1 simulated seconds. The peers sent 26 million messages in it, counting those that were dropped. All 100 steps would take over a day on one core, so the simulator would have to use many.
 
 ## Other things that lost
 
@@ -82,4 +110,5 @@ SIMULATED
 - **Members that never sign use up the spares.** A crew that succeeds gives no miss, so they stay in it. In the model they are over half of those who are missing from a crew. Crews could count them as gaps, but the ledger does not show late shares reliably enough. That is untried.
 - **Later rings are dear.** The model's seeds cost up to 2^25, and its rings needed 13 to 21 signers where the first needed 10.
 - **A failed crew costs 13 s of a step of 17 s** in the model, since its helpers repeat a job of 50 batches. That happens in one step of eight.
+- **The number of crews rises only at intervals** ([rule 15](../docs/specification.md#a-try)), so a fresh ring may keep the old one's few crews for ten steps. A shorter interval gained 1 to 4%.
 - **A single newcomer still waits for the next ring,** since it could choose its place in the present one. An eighth more members bring a call, and any gain does after an hour.
