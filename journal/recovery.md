@@ -98,6 +98,11 @@ vote needs the same round to be led twice. Random instants almost never do that.
 event: `ambush` cuts off the few that have seen a certificate, and `relapse` wipes a voter as its vote leaves and
 restarts the rest. That build then failed at the second seed.
 
+Since late votes also go to the next leader, an `ambush` of four peers no longer forks the build without locks, in
+100 seeds. `tests/lab/test_locks.py` therefore drops every link as a leader decides, and then joins the others. At
+each of 60 seeds that forks the broken build, and the sound one commits the decided block. The random schedules
+have no such fault yet, so they test locks less than they did.
+
 ## A restart in three steps
 
 The simulator had a restarted peer back in its second step, and real ones took 4 to 6. We blamed replay. A

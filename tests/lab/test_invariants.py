@@ -4,13 +4,12 @@ import pytest
 
 from swarmgrad.lab.promises import BrokenPromise
 from swarmgrad.lab.watched import WatchedSwarm
-from swarmgrad.protocol.rules import workers
-from swarmgrad.protocol.rules.ring import Ring
+from swarmgrad.protocol.rules import extras, workers
 
 
 def test_a_rule_that_puts_a_member_in_two_crews_is_caught(monkeypatch):
-    swarm, cut = WatchedSwarm(4), Ring.cut
-    monkeypatch.setattr(Ring, "cut", lambda *given: 2 * cut(*given))
+    swarm, seat = WatchedSwarm(4), extras.seat
+    monkeypatch.setattr(extras, "seat", lambda *given: 2 * seat(*given))
     with pytest.raises(BrokenPromise, match="nobody is in two crews"):
         swarm.advance(2)
 

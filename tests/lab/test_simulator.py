@@ -70,17 +70,6 @@ def vouch_before_the_disk(patch):
     patch.setattr(Exchange, "_keep_slice", hasty)
 
 
-def no_locks(patch):
-    on_certified = agreement.Agreement.on_certified
-
-    def forgetful(self, certified):
-        on_certified(self, certified)
-        if self.lock and self.lock.round < self.round:
-            self.lock = None
-
-    patch.setattr(agreement.Agreement, "on_certified", forgetful)
-
-
 def lost_disks_trust_themselves(patch):
     start = Lifecycle.__init__
     patch.setattr(Lifecycle, "__init__", lambda life, lost: start(life, lost=False))
@@ -124,7 +113,6 @@ def no_timeout_votes(patch):
         (smaller_quorum, [Mishaps.crash], "", "too few signers"),
         (vote_before_promise, [Mishaps.crash], "", "before its promise"),
         (vouch_before_the_disk, [Mishaps.crash], "", "before it was on disk"),
-        (no_locks, [Mishaps.ambush], "", "two blocks"),
         (one_signer_is_enough, [Mishaps.crash], "sign-flip", "no honest member has computed"),
         (resume_unasked, [Mishaps.crash], "", "before saved step"),
         (no_abstention, [Mishaps.relapse], "", "voted twice"),
