@@ -13,3 +13,5 @@ A model was still unguarded while it was loaded. A peer now loads it twice, and 
 **Open.** New parameters are unguarded between their writing and their hash if Muon or flags change them outside the kernel. No test shows that.
 
 **Test.** `test_a_bit_that_flips_in_any_array_of_the_model_reaches_no_hash` and `test_a_bit_that_flips_while_a_model_is_loaded_reaches_no_hash` in `tests/node/test_engine.py`.
+
+**A regression.** The first check of a loaded start demanded that the moving average equal the parameters. A start that is read from its stored checkpoint has an average of zeros, so every script with `average_decay` failed at once. The full tests showed that in `test_a_script_trains_and_a_latecomer_exports_the_same_moving_average`. Both forms now pass.

@@ -118,5 +118,7 @@ def loaded_steadily(load: Callable[[], BoundedModel | Lack], history: History, r
 def _is_untrained(versions: Versions, run: Run) -> bool:
     """A second build of the first parameters could take long, and the run file has their hash."""
     parameters, moments, *averages = versions.model.arrays
-    are_fresh = not moments.any() and all(np.array_equal(x, parameters[: len(x)]) for x in averages)
+    # A stored start has no average. The first step makes it the parameters.
+    are_starts = (not x.any() or np.array_equal(x, parameters[: len(x)]) for x in averages)
+    are_fresh = not moments.any() and all(are_starts)
     return are_fresh and versions.current.state_hash == run.calibration.initial_digest
