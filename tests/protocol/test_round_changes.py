@@ -63,6 +63,25 @@ def test_steps_go_on_when_gradients_suddenly_take_thousands_of_times_as_long(pee
     assert swarm.advance(12, seconds=2000) < 12 * 2 * 40
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deadline follows the stated times")
+@pytest.mark.parametrize(("peers", "revision"), [(4, 2), (10, 1), (20, 2)])
+def test_a_slowdown_of_all_machines_throws_no_job_away(peers, revision):
+    swarm = WatchedSwarm(peers, gradient=0.5, revision=revision)
+    swarm.advance(8)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 10
+    swarm.expect(lambda: swarm.view.state.training.setbacks or swarm.step == 11)
+    assert swarm.step == 11
+
+
+def test_jobs_that_never_end_still_meet_a_deadline():
+    swarm = WatchedSwarm(10, gradient=0.5)
+    swarm.advance(8)
+    for host in swarm.hosts:
+        host.profile.gradient_seconds = 1e6
+    swarm.expect(lambda: swarm.view.state.training.setbacks, 120)
+
+
 class Impatient(Attack):
     """Tells everybody that the round is over, unless an ally leads it."""
 
