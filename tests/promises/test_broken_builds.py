@@ -38,6 +38,12 @@ FAILING_PROPOSALS = Edit(
     "if candidate and not (candidate.block.work and self._view.step % 8 == self.round == 0) and free and",
 )
 """The first proposal of every eighth step fails. That costs time, and breaks no promise."""
+FAILING_TRIES = Edit(
+    "protocol/training/attempt.py",
+    "if self._exchange.stored and",
+    "if attempt.number % 16 and self._exchange.stored and",
+)
+"""Every sixteenth try makes no step, and must return its batches. No liar can force that, given helpers."""
 NO_LIARS = Edit("protocol/types/run.py", "le=HOSTILE_PERCENT)] = HOSTILE_PERCENT", "le=HOSTILE_PERCENT)] = 0")
 LONE_SIGNERS = [NO_LIARS, Edit("protocol/types/run.py", "Meta(ge=1, le=64)] = 2", "Meta(ge=1, le=64)] = 1")]
 """Each member is a crew. The ledger still keeps its rules, so `verify` cannot give the fault away."""
@@ -107,7 +113,7 @@ MUTANTS = {
         frozenset({"signs-its-gradient"}),
     ),
     "unused_batches_dropped": Mutant(
-        [Edit("protocol/rules/queue.py", "returned[:0] = batches", "returned[:0] = []")],
+        [FAILING_TRIES, Edit("protocol/rules/queue.py", "returned[:0] = batches", "returned[:0] = []")],
         trials.wrong_gradients,
         {"verify"},
         by_own_rules=frozenset({"batches-once"}),
