@@ -86,7 +86,7 @@ So they pay where ever new members fail, and cost a little where the bench would
 
 A first profile had a fifth of the start in a median of all links' heights, which each peer took after every status. In an attacked step, two fifths went to weighing all earlier offers of a part again for each new one. Both cost real peers too, and both are gone: the second takes 6.5 times fewer estimates, with the same orders. The simulator also let one attacker send 400,000 messages a second, and now drops broadcasts beyond 10,000 copies a second.
 
-The rest is flat, at about 150 microseconds for a message on a busy machine. Huge pages gained 4%. **So `collective` still does not finish its 100 steps in a useful time.** With attacks from step 2 on, and before the cure for offers, it took 5 minutes to start, 8 for the first step and 24 for the first attacked one, in 7 GB. That step counted all 1,800 batches in 12.1 simulated seconds. The peers sent 26 million messages in it, counting those that were dropped. All 100 steps would take over a day on one core, so the simulator would have to use many.
+The rest is flat, at about 150 microseconds for a message on a busy machine. Huge pages gained 4%. **So `collective` still does not finish its 100 steps in a useful time.** With attacks from step 2 on, and before the cure for offers, it took 5 minutes to start, 8 for the first step, and 24 and 17 for two attacked ones, in 8 GB. We then stopped it. Those two counted all 1,800 batches, in 12.1 and 11.9 simulated seconds. The peers sent 26 and 36 million messages in them, counting those that were dropped. All 100 steps would take over a day on one core, so the simulator would have to use many.
 
 ## Other things that lost
 

@@ -12,4 +12,4 @@ A second test found why. Members took their waits for data for the time of a bat
 
 **Test.** `test_an_outage_of_the_data_spends_no_odds` and `test_the_wait_for_a_source_that_returns_is_not_taken_for_the_time_of_a_batch`.
 
-**The rest.** In the first tries of an outage, a member of a larger swarm had not asked all its links by the deadline, so it took the wait for a slow line. Now one refusal is enough while all sources are down, unless somebody has been slow about that batch. From revision 2 [the pace also changes without a call](../guests-in-the-ring.md), and failed tries bring none, whatever their cause. The tests are `test_nor_is_the_wait_in_the_first_tries_of_an_outage`, `test_the_pace_follows_the_members_without_a_call` and `test_an_outage_of_any_kind_spends_no_odds`.
+**The rest.** In the first tries of an outage, a member of a larger swarm had not asked all its links by the deadline, so it took the wait for a slow line. Now one refusal is enough while all sources are down, unless somebody has been slow about that batch. From revision 2 [the pace also changes without a call](../guests-in-the-ring.md), and failed tries bring none, whatever their cause. A real run of 54 then made no call through ten failed tries, though it had seven crews in place of nine soon after. We did not trace that. The tests are `test_nor_is_the_wait_in_the_first_tries_of_an_outage`, `test_the_pace_follows_the_members_without_a_call` and `test_an_outage_of_any_kind_spends_no_odds`.
