@@ -2,6 +2,8 @@
 
 from itertools import combinations
 
+import pytest
+
 from swarmgrad.crypto.hashing import derive
 from swarmgrad.protocol.rules import leaders, odds
 
@@ -10,9 +12,11 @@ from .bench import Bench
 MEMBERS, HOSTILE = 100, 15
 
 
-def test_no_choice_of_a_seed_lets_allies_lead_a_whole_closing():
+@pytest.mark.parametrize(("batch_ms", "steps"), [(100, 1), (1000, 0)])
+def test_no_choice_of_a_seed_lets_allies_lead_a_whole_closing(batch_ms, steps):
+    """With slow batches the first seed comes from trials, which make no step."""
     bench = Bench(MEMBERS, slack=5)
-    bench.commit(*(bench.announcement(member, batch_ms=100) for member in range(MEMBERS)))
+    bench.commit(*(bench.announcement(member, batch_ms=batch_ms) for member in range(MEMBERS)))
     liar, successor = bench.view.leaders[:2]
     hostile = {liar, *bench.view.leaders[-(HOSTILE - 1) :]}
     first, *others = bench.current.works
@@ -29,6 +33,8 @@ def test_no_choice_of_a_seed_lets_allies_lead_a_whole_closing():
     # Once every share has entered by itself, a fuller and cheaper tally is no news.
     singles = [bench.tally(work.name, [member]) for work in (first, *others) for member in work.crew]
     bench.commit(chosen, *singles, strict=False)
-    bench.commit(*bench.certify_all(), bench.step(), strict=False)
-    assert bench.training.step == 1 and bench.state.rings.ring.doublings > 20, "the ring pays for the choice"
+    if steps:
+        bench.commit(*bench.certify_all(), bench.step(), strict=False)
+    assert bench.training.step == steps
+    assert bench.state.rings.ring.doublings > 20, "the ring pays for the choice"
     assert not hostile.issuperset(bench.view.leaders[:closers])
