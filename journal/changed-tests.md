@@ -954,3 +954,23 @@ Each was read by a model that had not made it.
 | `test_floods_of_members.py`, junk mail | The bound fell from half of a line to a third | Stricter |
 | `test_addresses.py` | A public name at 127.0.1.1 is on the internet, and a local name keeps the old answer | As strict |
 | `test_invited.py`, an expected failure | Replaced by a test of `invite` in `test_sign_up.py`, since no line is printed until the race is decided | Narrower, since no sign-up takes the last place in it |
+
+## Hostile leaders, and builds that were no longer caught
+
+These were read by a model that had not changed them.
+
+| Test | Change | Second reading |
+|---|---|---|
+| `test_nights.py`, voters relieved in a minute | The expected failure moved from one death in 3 s to one a second | The four passing cases are unchanged, but the limit is not lifted. Begun at six moments 2 s apart, 3 s lost the quorum in four, 1 s in all, and 7 s in none. No test now shows the loss at 3 s |
+| `test_round_changes.py`, two dead leaders | They pause just after a tick | As strict: both limits stand, and the next tick is farthest then |
+| The simulator's dials, for `test_old_disks.py` | Every answered dial is noted, also before `backs_off` is set | Sound, since the real dialer notes them all. The test is unchanged, though its member now dials sooner |
+| `test_route_gaps.py` | Two marks of expected failure were removed | Stricter |
+| `test_chosen_seeds.py` | Its batches became quick, so that its first try makes a step | It left out a seed that comes from trials. The rule holds there too, and the test now has both cases |
+
+These three no longer reached their faults, and were replaced. They have had no second reading.
+
+| Test | Why it missed | Change |
+|---|---|---|
+| `test_simulator.py`, the build without locks | Late votes also go to the next leader, which most likely decided the same block after each `ambush` | `test_locks.py` provokes the fork at every seed, and runs the sound build through the same faults |
+| `test_invariants.py`, two crews | `extras.seat` forms the crews anew, which undid the doubling | It doubles the result of `extras.seat` |
+| `test_broken_builds.py`, unused batches | Helpers repeat a liar's job, so no batch was left unused | Every sixteenth try also fails. That edit alone broke no promise, in one run |
