@@ -11,6 +11,7 @@ from swarmgrad.node.compute import failures
 from swarmgrad.node.usage import expected_steps, usage_of
 from swarmgrad.numeric.specs import OptimizerSpec, Precision
 from swarmgrad.protocol.rules import order
+from swarmgrad.protocol.training.repeats import Repeats
 from swarmgrad.protocol.types.amendments import Change, Data
 from swarmgrad.protocol.types.run import Workload
 from swarmgrad.tasks.founding.calibrate import proven_batches
@@ -79,7 +80,15 @@ def test_a_calm_swarm_uses_every_batch(one_epoch, peers):
     assert (usage.used, usage.left_out, count.never) == (21 * peers, 0, set())
 
 
-def test_every_batch_counts_once_whole_and_at_one_weight_despite_faults(one_epoch):
+def without_helpers(monkeypatch):
+    """So that steps go on without late jobs."""
+    monkeypatch.setattr(Repeats, "review", lambda _: None)
+
+
+@pytest.mark.parametrize("has_helpers", [True, False])
+def test_every_batch_counts_once_whole_and_at_one_weight_despite_faults(one_epoch, monkeypatch, has_helpers):
+    if not has_helpers:
+        without_helpers(monkeypatch)
     swarm = one_epoch(7, 30, hostile=[6], attack="selective")
     swarm.advance(5)
     swarm.crash(swarm.hosts[2])
@@ -88,11 +97,12 @@ def test_every_batch_counts_once_whole_and_at_one_weight_despite_faults(one_epoc
     swarm.start(swarm.hosts[2])
     usage, count = finish(swarm)
     assert (usage.used, count.never) == (210, set())
-    assert any(note["batches"] < 7 for note in swarm.noted("applied"))
+    assert any(note["batches"] < 7 for note in swarm.noted("applied")) != has_helpers
 
 
 @pytest.mark.parametrize("attack", ["withhold", "shirk", "veto"])
 def test_tries_that_fail_forgive_no_batch_that_attackers_have_held_back(one_epoch, monkeypatch, attack):
+    without_helpers(monkeypatch)
     swarm, until = one_epoch(14, 12, hostile=[12, 13], attack=attack), 0
     failed = failed_tries(swarm)
     fail(swarm, monkeypatch, MemoryError(), lambda _: len(failed) < until)

@@ -106,5 +106,8 @@ def test_one_command_plots_rules_against_attacks(command, tmp_path):
     done = command("compare", tmp_path / "plot.svg", *choices, "--peers", 7, "--steps", 12, "--jobs", 2)
     assert done.returncode == 0, done.stderr
     rows = [line.split() for line in done.stdout.splitlines()[1:5]]
-    assert len({row[2] for row in rows}) == 4 and all(float(row[2]) < 5 for row in rows)
+    assert all(float(row[2]) < 5 for row in rows)
+    # The liar is banned and its job is repeated, so only the rule changes the loss.
+    assert len({row[2] for row in rows}) == len({(row[0], row[2]) for row in rows}) == 2
+    assert [(row[1], row[-1]) for row in rows] == [("none", "0"), ("backdoor", "1")] * 2
     assert "my_rules:median, backdoor" in (tmp_path / "plot.svg").read_text()

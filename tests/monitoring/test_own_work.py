@@ -15,7 +15,7 @@ from swarmgrad.node.overview.log import Log
 from swarmgrad.node.overview.own_work import OwnWork, contribution
 from swarmgrad.node.overview.watcher import Watcher
 from swarmgrad.node.settings import Settings
-from swarmgrad.protocol.rules.state import Notice
+from swarmgrad.protocol.rules.state import Lapse, Notice
 from swarmgrad.protocol.types.run import Workload
 
 
@@ -80,7 +80,7 @@ def test_each_other_reason_not_to_train_has_its_words():
     for allowance, words in (1, "waits for the next draw"), (0, "quickest with the other members"):
         training.current = replace(training.current, ring=replace(ring, allowance=allowance))
         assert words in idleness(swarm, spare)
-    workers.scores[spare] = 2
+    workers.scores[spare], workers.lapses = 2, {spare: Lapse(training.step)}
     assert "has missed several deadlines" in idleness(swarm, spare)
     workers.notices[spare] = Notice(tries, tries + 32, 1)
     assert "is suspended for about 32 more steps" in idleness(swarm, spare)
