@@ -19,7 +19,7 @@ Each change of a rule was read by somebody other than its author, with these que
 | Idle weights and signed buffers | Marks change only the roots of runs with a new field, and the optimizer goes by the step's own record. But an empty new field changed every checkpoint's hash, since a record that is encoded as an array omits no defaults. The reading missed that, and a live upgrade showed it by halting. It is mended |
 | Closed rounds after a reboot | Sound. A height that no witness has reached has had no quorum, also across a change of voters |
 | Helpers, overtime, the width and the short bench | Three faults were mended before it landed. Liars could have certified one honest member's *missing* as a free veto. A column could have been added up from the inputs of a false majority, and so have convicted its maker. Helpers earned credit for a copied root, which also wore off convictions. [A fourth](bugs/liars-join-a-faulty-root.md) was mended afterwards |
-| Extras, and misses in overtime | Sound. Extras keep their places in the ring's order, so no crew gathers the hostile from afar. With so many paths that sign a root, the one function that signs now refuses any root that could ban its member |
+| Extras, misses in overtime, and who is excused from those | Sound. Extras keep their places in the ring's order, so no crew gathers the hostile from afar. With so many paths that sign a root, the one function that signs now refuses any root that could ban its member |
 | A ring in reserve | Sound. It returns with the members, the f and the odds of its own call |
 | A first seed from trials | Sound. The call, its price and the honest signature behind its seed are unchanged, and the queue is put back |
 | [The ladder of convictions](convictions.md) | The reader wrote this one. Its author's attempts to break it are in that entry |
