@@ -78,7 +78,7 @@ OUTPUT = {
 # What the same process has made, a pipe or a terminal.
 SCRATCH = {
     "node/amending/drafting": "drafts",
-    "node/storage/borrowed": "_folder put drop",
+    "node/storage/borrowed": "give_back clear_leftovers _folder put drop",
     "node/storage/mapped": "zeros",
     "node/storage/uncached": "finish",
     "tasks/custom/folder": "__init__ _write",

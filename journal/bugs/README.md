@@ -40,6 +40,7 @@ A limit has an argument that no fix is possible.
 - [Rare hidden state in a task escapes founding](rare-hidden-state.md)
 - [A member on 0.3.0 is not told to upgrade for a new successor](old-member-gets-no-advice.md)
 - [A slowdown of all machines fails try after try](slowdown-fails-tries.md)
+- [On slow lines, some members get a step late](missed-slices-wait-behind-the-next-step.md)
 - [A slow majority sets the pace](slow-majority-sets-the-pace.md)
 - [A run waits once 65,536 batches are missing](missing-batches-stop-the-run.md)
 - [`verify` of an unmigrated folder checks no evidence for its bans](old-bans-are-not-verified.md)

@@ -8,6 +8,8 @@
 
 An anonymous file in memory would need no cleaning up, but a library that resolves its path, as SQLite does, could not open it. Room that is set aside on the shelf would not help a shelf that is already full.
 
-**Cost.** Memory for the files that one gradient opens, and 16 MB more. A peer that is killed leaves those there until it borrows again or the machine reboots.
+**Cost.** Memory for the files that one gradient opens, and 16 MB more. A peer that is killed leaves those there until it starts again or the machine reboots.
 
-**Test.** `test_a_file_that_the_task_must_have_displaces_no_last_copy` and the three tests after it in `tests/node/test_shelf.py`.
+A reading of the code found that at first every peer left them there, since it ends without Python's own shutdown, and that only its next loan removed them. It now deletes them as it ends, and any leftovers as it starts.
+
+**Test.** `test_a_file_that_the_task_must_have_displaces_no_last_copy` and the four tests after it in `tests/node/test_shelf.py`.

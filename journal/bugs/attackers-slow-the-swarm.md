@@ -8,7 +8,7 @@
 
 **Fix.** From revision 2 [helpers repeat a late job](../late-jobs.md), and a member that overruns the deadline gets a miss although the job counts. `test_attackers_who_sign_at_the_last_moment_slow_the_swarm_only_at_first` and `test_a_liar_that_has_each_job_repeated_is_soon_benched` show it.
 
-**Open.** Attackers can still sign just before their helpers or the deadline, withhold slices and waste their turns as leaders, and none of that is a miss. No test shows that.
+**Open.** Attackers can still sign just before their helpers or the deadline, withhold slices and waste their turns as leaders, and none of that is a miss. `test_attackers_who_sign_just_before_their_helpers_slow_the_swarm_only_at_first` is a strict expected failure for the first of these. Under the rules, without a network, three such attackers among 20 hold the swarm at 75% of its calm rate and have no miss. Benched ones would leave it 86%. No test shows the others.
 
 In format 6, two of 14 simulated peers that trained and never checked lengthened every step from 3.5 s to 5.4 s. A long first step among 1,000 real peers was [never fully explained](../punching.md).
 

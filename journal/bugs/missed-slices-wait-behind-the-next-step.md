@@ -8,6 +8,6 @@
 
 **Fix.** As a try ends, the exchange hands over what it knows: the slices that it holds, who has offered the others, which copy is on its way, and how long one should take. A member serves its neighbours of the last try as urgently as those of the present one. The same swarm then made 0.23 to 0.26 batches a second in place of 0.11 to 0.13.
 
-**What remains.** A voter outside the crews has only three suppliers, each of which sends it two slices ahead of the next try. If it lacks more, it can still fall a step behind. No job waits for it.
+**Open.** A voter outside the crews has only three suppliers, each of which sends it two slices ahead of the next try. If it lacks more, it can still fall a step behind. No job waits for it.
 
-**Test.** `test_members_that_the_quorum_has_not_waited_for_soon_have_the_step_too` in `tests/faults/test_slow_lines.py`.
+**Test.** `test_members_that_the_quorum_has_not_waited_for_soon_have_the_step_too` in `tests/faults/test_slow_lines.py`. Beside it, `test_every_member_has_a_step_within_a_third_of_that_steps_time` is that test's first form, and a strict expected failure.

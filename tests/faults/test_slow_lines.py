@@ -75,6 +75,20 @@ def test_members_that_the_quorum_has_not_waited_for_soon_have_the_step_too(seed)
         assert swarm.run_until(lambda step=step: min(map(swarm.step_of, swarm.hosts)) >= step, third / 2)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/missed-slices-wait-behind-the-next-step.md"
+)
+def test_every_member_has_a_step_within_a_third_of_that_steps_time():
+    for seed in range(3):
+        swarm = swarm_on(0.5, seed=seed)
+        for step in range(1, 5):
+            began = swarm.now
+            if not swarm.run_until(lambda s=swarm, n=step: max(map(s.step_of, s.hosts)) >= n, 1000):
+                pytest.fail("there was no step")
+            third = (swarm.now - began) / 3
+            assert swarm.run_until(lambda s=swarm, n=step: min(map(s.step_of, s.hosts)) >= n, third)
+
+
 @pytest.mark.parametrize("mbit", [0.2, 1, 10])
 def test_uplinks_that_fall_in_mid_run_cost_at_most_one_exchange(mbit):
     swarm = swarm_on(100)

@@ -107,9 +107,11 @@ def test_everything_at_once(name, rules):
 
 
 def test_a_shuffled_ring_comes_although_attackers_break_their_crews_during_calls():
-    skirmish = Skirmish("spoil-calls", 54, steps=8, floats=20_000, first_step=1).run()
-    rings, scores = skirmish.checker.view.state.rings, skirmish.checker.view.state.workers.scores
-    assert rings.ring.allowance and rings.call is None and set() < scores.keys() <= skirmish.attackers
+    """Misses wear off, so all count that the run has seen."""
+    skirmish, missed = Skirmish("spoil-calls", 54, steps=25, floats=20_000, first_step=1), set()
+    skirmish.simulation.observers.append(lambda *_: missed.update(skirmish.checker.view.state.workers.scores))
+    rings = skirmish.run().checker.view.state.rings
+    assert rings.ring.allowance and rings.call is None and set() < missed <= skirmish.attackers
 
 
 def test_attackers_that_wait_to_be_enough_never_get_to_lie():

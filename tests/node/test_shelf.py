@@ -138,12 +138,26 @@ def test_borrowed_files_take_little_memory_and_a_crash_leaves_none_for_good(sour
     monkeypatch.setattr(borrowed, "MEMORY", memory := tmp_path / "memory")
     monkeypatch.setattr(borrowed, "IDLE_BYTES", 20_000)
     memory.mkdir()
-    shelves = [volunteer(source, tmp_path / "mine", 42_000)[0] for _ in range(2)]
-    for shelf in shelves:
+    shelves = []
+    for _ in range(2):
+        shelves.append(shelf := volunteer(source, tmp_path / "mine", 42_000)[0])
         for name in source[0].shards:
             assert shelf.path(name).exists() and shelf.loans_were_sound()
             assert len(list(memory.glob("*/*"))) <= 2
     assert all(path.exists() for path in list(map(shelf.path, source[0].shards[10:15])))
+
+
+@pytest.mark.parametrize("ending", ["an exit", "a kill and a start"])
+def test_no_borrowed_file_outlasts_its_peer(source, tmp_path, monkeypatch, ending):
+    monkeypatch.setattr(borrowed, "MEMORY", memory := tmp_path / "memory")
+    memory.mkdir()
+    (shelf, fetch, _), names = volunteer(source, tmp_path / "mine", 10_000), source[0].shards
+    fetch(names[0])
+    path = shelf.path(names[1])
+    Shelf(tmp_path / "mine"), volunteer(source, tmp_path / "another peer's")
+    assert path.is_relative_to(memory) and path.exists()
+    borrowed.give_back() if ending == "an exit" else volunteer(source, tmp_path / "mine")
+    assert not list(memory.iterdir())
 
 
 @pytest.mark.parametrize("damage", DAMAGE)

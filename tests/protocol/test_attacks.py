@@ -3,7 +3,8 @@
 import pytest
 
 from .attacks import ATTACKS, Everything, LastMoment, Lie
-from .swarm import Swarm
+from .bench import true_result
+from .swarm import GRACE_SECONDS, Attack, Swarm
 
 each_attack = pytest.mark.parametrize("attack", ATTACKS, ids=lambda attack: attack.__name__)
 
@@ -26,6 +27,21 @@ def test_an_attacked_swarm_keeps_half_of_its_calm_rate(members, attack):
 def test_attackers_who_sign_at_the_last_moment_slow_the_swarm_only_at_first():
     """The honest are 85% of the members."""
     attacked = Swarm(20, LastMoment()).run(steps=30, seconds=6000)
+    assert rate(attacked, 30) >= 0.85 * rate(Swarm(20), 30)
+
+
+class BeforeTheHelpers(Attack):
+    """`LastMoment` waits for a closing, which helpers forestall. These sign while that is still no miss."""
+
+    def results(self, swarm, member, work):
+        job_seconds = len(work.job.batches) * swarm.current.pace_ms / 1000
+        is_due = swarm.now - swarm.phase_began >= job_seconds + GRACE_SECONDS + 1
+        return [true_result(work.name)] if is_due else []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/attackers-slow-the-swarm.md")
+def test_attackers_who_sign_just_before_their_helpers_slow_the_swarm_only_at_first():
+    attacked = Swarm(20, BeforeTheHelpers()).run(steps=30, seconds=6000)
     assert rate(attacked, 30) >= 0.85 * rate(Swarm(20), 30)
 
 

@@ -108,6 +108,15 @@ def test_the_order_of_the_tallies_does_not_change_the_ring():
     assert one.state.rings.ring.members != call.ring.members
 
 
+def test_nor_does_the_order_of_the_tallies_of_trials():
+    (one, call), (other, _) = calling(), calling()
+    one.commit(*one.certify_all())
+    for tally in reversed(other.certify_all()):
+        other.commit(tally, round=1)
+    assert one.state.rings.ring == other.state.rings.ring
+    assert one.state.rings.ring.members != call.ring.members
+
+
 def test_members_that_leave_after_the_call_keep_their_places():
     bench, _ = calling()
     bench.commit(*(bench.announcement(m, attendance="gone") for m in range(10)))
@@ -128,6 +137,14 @@ def test_a_ring_pays_for_the_seeds_that_attackers_could_have_chosen_instead():
     bench.commit(*bench.certify_all(but=bench.current.works[:3]))
     bench.close()
     bench.commit(bench.step())
+    ring = bench.state.rings.ring
+    assert ring.doublings == 7 and ring.need(0) == 9
+
+
+def test_a_seed_from_trials_has_the_same_price():
+    bench, _ = calling()
+    bench.commit(*bench.certify_all(but=bench.current.works[:3]))
+    bench.close()
     ring = bench.state.rings.ring
     assert ring.doublings == 7 and ring.need(0) == 9
 

@@ -36,6 +36,7 @@ from swarmgrad.node.net.addresses import run_network, runner, split_address
 from swarmgrad.node.net.gauge import ALLOW_BBR, may_use_bbr
 from swarmgrad.node.setup.capacity import history_needed
 from swarmgrad.node.steward import BREAK_POLL_SECONDS, POLL_SECONDS, Steward, Unfinished
+from swarmgrad.node.storage import borrowed
 from swarmgrad.node.storage.long_log import trim_log
 from swarmgrad.node.usage import Usage, usage_of
 from swarmgrad.terminal import complain, inert
@@ -81,6 +82,7 @@ def take_part(arguments: Namespace) -> NoReturn:
         if exporter:
             exporter.stop()
         end_children()
+        borrowed.give_back()
 
     if dashboard:
         from swarmgrad.cli.dashboard import serve_in_background

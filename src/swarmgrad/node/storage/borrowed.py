@@ -6,6 +6,7 @@ from collections.abc import Collection
 from functools import cached_property
 from pathlib import Path
 from tempfile import TemporaryDirectory, gettempdir
+from weakref import WeakSet
 
 from swarmgrad.crypto.hashing import Buffer, digest
 from swarmgrad.errors import UserError
@@ -13,6 +14,13 @@ from swarmgrad.errors import UserError
 MEMORY = Path("/dev/shm")
 IDLE_BYTES = 16 << 20
 """Of files that the task has finished with, so much stays for its next gradients."""
+_FOLDERS: WeakSet[TemporaryDirectory[str]] = WeakSet()
+
+
+def give_back() -> None:
+    """For a process that is about to end without Python's own shutdown."""
+    for folder in list(_FOLDERS):
+        folder.cleanup()
 
 
 class Borrowed:
@@ -24,12 +32,16 @@ class Borrowed:
         self.sizes: dict[bytes, int] = {}
         """From the least recently used on."""
 
-    @cached_property
-    def _folder(self) -> TemporaryDirectory[str]:
-        """It goes with this process, or after a crash once the same shelf borrows again."""
+    def clear_leftovers(self) -> None:
+        """Deletes what a killed peer had borrowed for the same shelf, which nobody else may be using."""
         for stale in self._top.glob(f"{self._prefix}*"):
             shutil.rmtree(stale, ignore_errors=True)
-        return TemporaryDirectory(prefix=self._prefix, dir=self._top, ignore_cleanup_errors=True)
+
+    @cached_property
+    def _folder(self) -> TemporaryDirectory[str]:
+        folder = TemporaryDirectory(prefix=self._prefix, dir=self._top, ignore_cleanup_errors=True)
+        _FOLDERS.add(folder)
+        return folder
 
     def path(self, name: bytes) -> Path:
         return Path(self._folder.name, name.hex())

@@ -92,6 +92,8 @@ class Shelf:
         """Files whose paths the task has, as they were then."""
         self._fresh_loans: set[bytes] = set()
         self._borrowed = Borrowed(folder)
+        if request:  # Only the peer fetches, and it has the folder's lock.
+            self._borrowed.clear_leftovers()
         self._spoilt = False
         self.fetched_bytes = 0
         self._hungry_since = 0.0
