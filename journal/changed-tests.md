@@ -967,10 +967,35 @@ These were read by a model that had not changed them.
 | `test_route_gaps.py` | Two marks of expected failure were removed | Stricter |
 | `test_chosen_seeds.py` | Its batches became quick, so that its first try makes a step | It left out a seed that comes from trials. The rule holds there too, and the test now has both cases |
 
-These three no longer reached their faults, and were replaced. They have had no second reading.
+These three no longer reached their faults, and were replaced. The next section has their second reading.
 
 | Test | Why it missed | Change |
 |---|---|---|
 | `test_simulator.py`, the build without locks | Late votes also go to the next leader, which most likely decided the same block after each `ambush` | `test_locks.py` provokes the fork at every seed, and runs the sound build through the same faults |
 | `test_invariants.py`, two crews | `extras.seat` forms the crews anew, which undid the doubling | It doubles the result of `extras.seat` |
 | `test_broken_builds.py`, unused batches | Helpers repeat a liar's job, so no batch was left unused | Every sixteenth try also fails. That edit alone broke no promise, in one run |
+
+## The other tests that changed with revision 2
+
+A model that had made none of these changes read every test that was changed or removed since 1f7bb526, but for those above. It ran only the ones that it restored or added. [The reading of revision 2](reading-revision-2.md#changed-tests) has four earlier verdicts.
+
+| Test | Change | Second reading |
+|---|---|---|
+| `protocol/test_attacks.py`, the last moment | 85% of the calm rate in place of 90%, and no longer an expected failure | **Was weaker, now mended.** The limit is right: with the attackers benched the swarm reaches 86%. But they wait for a closing, which helpers forestall, so they are merely silent. Attackers who sign just before their helpers keep it at 75% without a miss. That is now a strict expected failure of [an open bug](bugs/attackers-slow-the-swarm.md) |
+| `test_slow_lines.py`, members that the quorum has not waited for | After one seed failed: a third of the mean step for crews and a half for others, in place of a third of that step for all | **Was weaker, now mended.** The first form still fails, and is back as a strict expected failure of [an open bug](bugs/missed-slices-wait-behind-the-next-step.md) |
+| `lab/test_attacks.py`, a shuffled ring | 8 steps in place of 25, since misses wear off | **Was weaker, now mended.** It runs 25 steps again, and judges every miss of the run |
+| `test_calls.py`, the order of tallies and a seed's price | Quick batches, so that the first try makes a step | **Was narrower, now mended.** Both also have their slow batches again, whose seed comes from trials |
+| `test_late_shares.py` | Every step must be full, and no bench is demanded | Stricter on steps. `test_late_jobs.py` demands the bench, among 8 members. The old form does not hold at revision 1, and did not in 1f7bb526 |
+| `test_late_jobs.py`, one silent member | Three helpers in place of two | Looser, and rightly: signers from several crews must now be t + 1 |
+| `test_steering.py` | The old tests run at revision 1. The expected failure among 1,000 became a count of widths | The limits are the same. The count leaves out vetoes, which is sound only while helpers defeat each one. That is tested among 8 and 20 |
+| `test_adversary.py`, `test_steps.py`, `test_training.py`, the rest of `test_calls.py` | Old claims are kept for revision 1, or follow helpers and breaks without a miss | As strict, with `test_helpers.py`, `test_filling.py` and `test_turnover.py` |
+| `test_leaders.py`, `test_working_ahead.py`, `test_simulated_runs.py`, `test_second_certificates.py` | Helpers or a forwarded certificate are kept out, so that the old trigger still comes | The assertions and limits are the same |
+| `test_faulty_machines.py`, `test_evidence.py`, `test_inheritance.py`, the liars in `lab/test_attacks.py`, the pause in `test_rule_gaps.py` | They follow the ladder of convictions | As strict or stricter. A faulty machine is still never banned, and a patient liar now is |
+| `test_debts.py`, a liar with room | 8 members in place of 3, and a second test with 21 | Right, since three members allow for no liar. No test shows the loss that more liars can still cause |
+| `test_shelf.py`, `test_marks.py`, `test_earlier_runs.py`, `test_snapshots.py`, `test_giving_up.py`, `test_engine.py`, `test_agreed_changes.py`, `test_script_source.py` | Expected failures pass, and more is demanded | Stricter |
+| `test_script_loop.py`, `test_spectral_norm.py`, `test_short_steps.py` | Refusals became tests of the run itself. Short steps are forced by large batches | As strict. One limit fell from 5% to 1% |
+| `test_locks.py`, in place of the build without locks | The fork is constructed | Stricter, since every seed must show it. But random schedules of `ambush` no longer test the locks |
+| `test_invariants.py`, `test_broken_builds.py` | Other places are broken, and one build also fails tries | The same complaints are demanded |
+| `test_estimates.py` | One more estimate is exempt from the witnesses | Sound, since a witnessed estimate caps each of its samples |
+| `lab/test_rules.py`, a plot | Two distinct losses in place of four, and a ban | Right, since the liar's job is repeated |
+| `test_seats.py`, `test_entries.py`, `test_others_bytes.py`, `test_own_work.py`, the benches, `cli/conftest.py` and its users | Set-ups and waits | As strict |
