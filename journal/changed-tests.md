@@ -999,3 +999,4 @@ A model that had made none of these changes read every test that was changed or 
 | `test_estimates.py` | One more estimate is exempt from the witnesses | Sound, since a witnessed estimate caps each of its samples |
 | `lab/test_rules.py`, a plot | Two distinct losses in place of four, and a ban | Right, since the liar's job is repeated |
 | `test_seats.py`, `test_entries.py`, `test_others_bytes.py`, `test_own_work.py`, the benches, `cli/conftest.py` and its users | Set-ups and waits | As strict |
+| `test_roll.py`, a leader that ignores the leavers | The limit of 12 s became 6 s after the next tick is due, at four phases of the ticks | The round has always ended only with that tick, up to 10 s later, and the handover takes 3 s more. The old test passed by its phase: in 0.5.0 it had 9 s to spare |

@@ -118,14 +118,18 @@ def test_leaving_takes_seconds_whatever_a_step_takes(step_seconds, peers, leaver
     assert len(swarm.view.membership.away) == leavers
 
 
-def test_a_leader_that_ignores_the_leavers_loses_its_round():
+@pytest.mark.parametrize("seconds", [20, 23, 26, 29])
+def test_a_leader_that_ignores_the_leavers_loses_its_round(seconds):
+    """The voters who stay give it up once a tick is due, wherever between two ticks the others leave."""
     swarm = WatchedSwarm(6)
     swarm.advance(2)
     slow_down(swarm, 1200)
-    swarm.wait(20)
+    swarm.wait(seconds)
     leader = swarm.hosts[swarm.view.leader(0)]
     leader.peer._height._leading.review = lambda: None
-    assert swarm.leave([host for host in swarm.hosts if host is not leader][:3], 60) < 12
+    until_tick = leader.peer._height._stopwatch.due_at - swarm.now
+    assert until_tick <= 10
+    assert swarm.leave([host for host in swarm.hosts if host is not leader][:3], 60) < until_tick + 6
     assert len(swarm.view.voters) == 3
 
 
