@@ -1000,3 +1000,11 @@ A model that had made none of these changes read every test that was changed or 
 | `lab/test_rules.py`, a plot | Two distinct losses in place of four, and a ban | Right, since the liar's job is repeated |
 | `test_seats.py`, `test_entries.py`, `test_others_bytes.py`, `test_own_work.py`, the benches, `cli/conftest.py` and its users | Set-ups and waits | As strict |
 | `test_roll.py`, a leader that ignores the leavers | The limit of 12 s became 6 s after the next tick is due, at four phases of the ticks | The round has always ended only with that tick, up to 10 s later, and the handover takes 3 s more. The old test passed by its phase: in 0.5.0 it had 9 s to spare |
+
+## A second reading of three late changes
+
+| Test | Verdict |
+|---|---|
+| `test_roll.py`, a leader that ignores the leavers | **Weaker** in its original case, which now takes 12.95 s where the last release took 4.4 s (without waiting for that tick, though it took 12.4 s at another moment), so the limit of 12 s is back beside the new one, there as a [strict expected failure](bugs/slower-to-react.md). |
+| `test_late_jobs.py`, one silent member (584af986) | Looser for a good reason, since a certificate across crews now needs five signers here, so the three who are left ask two more and one spare, and the time limit is unchanged. |
+| `test_shelf.py`, borrowed files after a crash (0b5a1e93) | As strict, since the assertions are the same and the second shelf now starts after the first has left its files, as it would after a real crash. |

@@ -15,6 +15,8 @@
 **Mended.** A calm step on slow links takes under 8 round trips again, and 20 steps behind one relay under 5 s, since members [work ahead of the blocks](../home-waits.md). After a member loses its power, full speed is back within 5 steps, since a member with a miss now leads last.
 A distant newcomer gets the model within 25 s again, and its seat within 15 s. A lone founder now rests for one that has read its ledger for 2 s, where it waited for 5 s. Pages of 128 blocks met both limits too, but made a slow download repeat pieces.
 
+**Since the last release.** If the leader ignores three leavers just after a tick, they need 12.95 s, where the limit is 12 s. The last release took 4.4 s in that case, and 12.4 s if they left 20 s later. At most other moments the handover is now 1 s slower, and the cause is not known. This is open too.
+
 **Open.** Those in the table. The causes are those that the port gave, and only the misses were checked again.
 The leave after a crash waits for a reason. A block shows only a quorum's votes, so a member is known to be silent only after a whole tick in which it could have signed. A leaver that went sooner could hand its seat to the dead.
 

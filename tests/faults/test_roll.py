@@ -118,8 +118,8 @@ def test_leaving_takes_seconds_whatever_a_step_takes(step_seconds, peers, leaver
     assert len(swarm.view.membership.away) == leavers
 
 
-@pytest.mark.parametrize("seconds", [20, 23, 26, 29])
-def test_a_leader_that_ignores_the_leavers_loses_its_round(seconds):
+@pytest.mark.parametrize(("seconds", "limit"), [(20, 14), missed(20, 12), (23, 12), (26, 12), (29, 12)])
+def test_a_leader_that_ignores_the_leavers_loses_its_round(seconds, limit):
     """The voters who stay give it up once a tick is due, wherever between two ticks the others leave."""
     swarm = WatchedSwarm(6)
     swarm.advance(2)
@@ -129,7 +129,8 @@ def test_a_leader_that_ignores_the_leavers_loses_its_round(seconds):
     leader.peer._height._leading.review = lambda: None
     until_tick = leader.peer._height._stopwatch.due_at - swarm.now
     assert until_tick <= 10
-    assert swarm.leave([host for host in swarm.hosts if host is not leader][:3], 60) < until_tick + 6
+    took = swarm.leave([host for host in swarm.hosts if host is not leader][:3], 60)
+    assert took < min(limit, until_tick + 6)
     assert len(swarm.view.voters) == 3
 
 
