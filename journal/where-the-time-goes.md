@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Status: current.** These are measurements of format 7 on real peers. `benchmarks/phases.py` makes the tables for a step.
+**Status: of release 0.5.0.** [Later runs](hard-cases-at-scale.md) are quicker. These are measurements of format 7 on real peers. `benchmarks/phases.py` makes the tables for a step.
 
 ## Questions for many machines
 

@@ -6,6 +6,7 @@ A limit has an argument that no fix is possible.
 
 ## Open
 
+- [Liars could certify the wrong root of one faulty machine](liars-join-a-faulty-root.md)
 - [Two members with addresses that cannot reach each other slow the run (NE3)](unlinked-pair-gets-no-relay.md)
 - [Batches come too late from a source behind NAT (PO2)](source-behind-nat-starves-crews.md)
 - [One passing error can stop a peer's model for good (RV6)](one-error-stops-the-model.md)

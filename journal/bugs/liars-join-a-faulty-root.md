@@ -10,6 +10,6 @@
 
 **Cost.** None that we could measure. In two simulated runs of 40 attacked peers on home links, the goodput was 8.3 batches a second before, and 8.4 to 8.6 after.
 
-**What remains.** A faulty machine whose own crew is otherwise hostile still gets its root certified. With 7 to 13 members that takes only the one liar as its mate. Slices of revision 1 keep the old rule.
+**Open.** A faulty machine whose own crew is otherwise hostile still gets its root certified. With 7 to 13 members that takes only the one liar as its mate. Slices of revision 1 keep the old rule.
 
-**Test.** `tests/protocol/test_faulty_signers.py`.
+**Test.** `tests/protocol/test_faulty_signers.py`. `test_one_liar_and_its_faulty_mate_certify_nothing` is a strict expected failure.

@@ -33,3 +33,13 @@ def test_so_does_a_slice(members):
     with pytest.raises(Invalid, match="without enough signers"):
         bench.commit(bench.step(signers=scattered(bench, faulty), result_of=wrong_result))
     bench.commit(bench.step(signers=scattered(bench, faulty + 1)))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a crew of two has no room for a faulty machine"
+)
+def test_one_liar_and_its_faulty_mate_certify_nothing():
+    bench = Bench(8).begin()
+    work = bench.current.works[0]
+    bench.commit(bench.tally(work.name, work.crew[:2], wrong_result(work.name)))
+    assert not bench.current.roots
