@@ -1,6 +1,31 @@
 # Speeds of earlier versions
 
-**Status: superseded** by [today's results](results-of-format-6.md#speed). Up to 0.2.0, single steps were checked only by samples.
+**Status: superseded** by [today's results](../docs/results.md#speed). Up to 0.2.0, single steps were checked only by samples.
+
+## Version 0.5.0 against 0.4.0
+
+These cases ran on an idle AMD EPYC with 32 cores. Releases 0.5.0 and 0.4.0 took turns, three times each. A step of 0.4.0 holds only the honest peers' batches.
+
+| Case | Release | Goodput | Median step, s | p99, s | Aim | Limit |
+|---|---|---|---|---|---|--:|
+| 100 peers, 10M floats, home links, attacked | 0.5.0 | **13.5, 13.2, 13.9** | 5.2 to 5.6 | 15 to 17 | 20, p99 8 s | 42 |
+| | 0.4.0 | 10.5, 10.1, 10.2 | 7.8 to 7.9 | 9 to 12 |
+| 400 peers, 1M floats, home links, attacked | 0.5.0 | **25.2, 25.0, 24.8** | 14 to 15 | 22 to 25 | 50, p99 15 s | 163 |
+| | 0.4.0 | 10.0, 10.9, 14.1 | 20 to 38 | 39 to 54 |
+| 128 honest peers, 10M floats, loopback | 0.5.0 | **32.4, 29.1, 33.0** | | | 70 | 58 |
+| | 0.4.0 | 23.3, 21.2, 26.6 |
+
+In later runs of the first case, also in turns, the first fixes of 0.6.0 gave 12.2, 11.4 and 11.9 batches a second, and 0.5.0 gave 12.4, 14.1 and 11.3. The journal says [what those fixes cost](cost-of-the-fixes.md).
+
+**All three miss their aims.** Among 100 peers, the slowest steps are also slower than in 0.4.0. When an attack begins, two or three steps wait for the deadline of the crews that hold an attacker. In the other two cases the shared processors set the pace.
+The case `uneven` has 150 peers whose uplinks and speeds differ widely. In one run, on an earlier commit, it made 6.8 batches a second against a limit of 44, with 58% of the honest members at work. The journal explains [each miss](missed-aims.md).
+
+```sh
+python benchmarks/wide_area.py run home-attacked
+python benchmarks/wide_area.py run collective --peers 400 --floats 1000000 --day-seconds 0 --steps 8
+python benchmarks/processor.py --peers 128 --floats 10000000 --steps 8
+python benchmarks/wide_area.py run uneven --steps 10
+```
 
 ## Version 0.4.0 in the making
 

@@ -131,3 +131,7 @@ That needs a mean step of 5.3 s, and the later steps alone take 5.3 to 5.7.
 - **A step with silent members sends 32 MB for each member, and not 21,** since their helpers need inputs too.
 
 Among 300 calm simulated members, slices reached 90% of them 1.3 s after the plan. But the inputs had been there for 0.7 s when the plan's block came, since a large swarm passes no certificates around. Among 1,000 real peers under `last-moment`, an earlier commit took 2.9 s from the plan to all slices. We did not trace that, nor the 3.6 to 6.6 s among 1,800.
+
+## In turns with the release
+
+[The results](../docs/results.md#on-one-machine) have three turns of 112902cc and 7ca2c04b. The host was busy: for 3,400 to 4,200 s of processor time in a turn, the cores waited another 2,007, 1,326 and 936 s in the turns of 112902cc, and 1,318, 1,509 and 1 s in those of 7ca2c04b. So the second pair is the fairest, with 11.7 against 14.5 batches a second. No run broke a promise.
